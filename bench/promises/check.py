@@ -13,6 +13,7 @@ import numpy as np
 from bench.promises import keeping, safety
 from bench.promises.bounds import bounds_of
 from bench.promises.record import Record
+from bench.promises.serving import unserved
 from bench.promises.site import Site
 from bench.promises.timing import Cost, Timing
 from soundfix.simulator.scoring.targets import render
@@ -73,6 +74,11 @@ def report(folder: Path, site_folder: Path) -> int:
     for name, value, most in bounds:
         print(f"{'ok' if value <= most else 'MISSED':>14}  {name}: {value:.2f} (at most {most})")
     _print_costs(timing.costs, record.run.start_s)
+    idle = unserved(record, timing)
+    print(
+        f"No report was taken for {idle.whole:.2%} of the run, of which {idle.with_no_majority:.2%} had no "
+        f"majority. Otherwise the longest such time was {idle.longest_other_s:.1f} s\n"
+    )
     for each in timing.spells:
         print(
             f"{each.spell.until - each.spell.since:.0f} s of {each.spell.what}: "

@@ -5,6 +5,7 @@
 
 A fault is KIND:AIM, and its aim is a role, a node, or several of them joined by `+`.
 Several faults are caused in turn, from `--start`. `rest:all` passes a turn, as after a long outage.
+A node that is `gone` takes no part in later faults. In `power-old`, all lose power and the aim's disk is old.
 """
 
 import argparse
@@ -50,6 +51,7 @@ _LEAVE_THE_LOG = ("kill-core", "pause-core", "starve-core", "kill-helpers", "kil
 # These last until another fault ends them, as `start` ends `down`.
 _LASTING = {
     "down": "kill",
+    "gone": "kill",
     "slow-disk": "slow_disk",
     "quick-disk": "restore_disk",
     "far": "delay_links",
@@ -154,9 +156,10 @@ class Machine:
         shutil.rmtree(self._data)
 
     def copy(self) -> None:
+        shutil.rmtree(self._old_copy, ignore_errors=True)
         # A running node may remove a file meanwhile.
         with contextlib.suppress(shutil.Error):
-            shutil.copytree(self._data, self._old_copy, dirs_exist_ok=True)
+            shutil.copytree(self._data, self._old_copy)
         # Or a power loss would turn the old disk into a damaged one.
         subprocess.run(["sync", *self._old_copy.rglob("*")], check=True)
 
@@ -240,6 +243,10 @@ def script(kind: str, victims: list[str], site: Site) -> list[Step]:
         return [step for name in victims for step in (Step(0, name, do), Step(lasts_s, name, undo))]
     if kind in _DISK_ACTIONS:
         return _crash(victims, kind, 0, DOWN_S)
+    if (all_kind := kind.partition("-")[0]) in ("kill", "power") and kind.endswith(("-old", "-empty")):
+        spoilt = _DISK_ACTIONS[kind.partition("-")[2]]
+        steps = [Step(2 * _DEAD_S, name, action) for name in victims for action in spoilt]
+        return [*_crash(site.names, all_kind, 0, DOWN_S), *steps]
     if kind == "new-log":
         return [*_crash(site.names, "kill", 0, DOWN_S), Step(_DEAD_S, victims[0], "recover")]
     if kind == "stop":
@@ -279,6 +286,8 @@ def can_cause(fault: str, site: Site, machine: Machine) -> bool:
 def cause(fault: str, site: Site, machines: dict[str, Machine], folder: Path | None) -> None:
     """Do the part of these machines, and note the whole in the record's folder."""
     kind, _, aim = fault.partition(":")
+    num_replicas = sum(table.get("replica", True) for table in site.settings.values())
+    site = site.without(record.gone_in(folder)) if folder else site
     began_s, victims = time.monotonic(), site.names
     if aim != "all":
         holders = site.aims()
@@ -290,7 +299,8 @@ def cause(fault: str, site: Site, machines: dict[str, Machine], folder: Path | N
         start_s = time.time() + began_s - time.monotonic()
         hit = sorted({step.node for step in steps})
         minority = victims * (kind.removeprefix("long-") in _MINORITIES)
-        outage = 2 * len(hit) > len(site.names) and kind not in _LEAVE_THE_LOG
+        is_most = 2 * len(hit) > len(site.names) or 2 * (len(site.names) - len(hit)) < num_replicas
+        outage = is_most and kind not in _LEAVE_THE_LOG
         record.append(folder, record.Fault(kind, hit, start_s, start_s + steps[-1].at_s, minority, outage))
     for step in steps:
         if step.node in machines:

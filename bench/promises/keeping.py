@@ -73,9 +73,7 @@ def every_node_keeps_the_same_reports(record: Record) -> Breaches:
 
 def history_is_the_feed_on_every_node(record: Record) -> Breaches:
     newest = {line["event"]: line for line in record.lines}
-    yield from (
-        f"{node} gave no history" for node in {*record.run.nodes} - {h.node for h in record.histories}
-    )
+    yield from (f"{node} gave no history" for node in record.survivors - {h.node for h in record.histories})
     for history in record.histories:
         # An event that was revised while the pages were read may be there in either form, or in both.
         moving = {event for event, line in newest.items() if int(line["cursor"]) > history.cursor}
@@ -92,7 +90,7 @@ def acknowledged_marks_are_kept_once(record: Record) -> Breaches:
     taken = {marking.note for marking in record.markings if marking.status == 200}
     if not taken:
         yield "no mark was taken"
-    yield from (f"{node} gave no marks" for node in {*record.run.nodes} - {m.node for m in record.marks})
+    yield from (f"{node} gave no marks" for node in record.survivors - {m.node for m in record.marks})
     for held in record.marks:
         counts = Counter(held.notes)
         yield from (f"{held.node} lost {note}" for note in taken - counts.keys())
@@ -102,7 +100,7 @@ def acknowledged_marks_are_kept_once(record: Record) -> Breaches:
 def acknowledged_ties_and_withdrawals_are_kept(record: Record) -> Breaches:
     yield from (str(edit) for edit in record.edits if edit.status not in (NO_ANSWER, 200, 429, 503))
     held = {(each.call, each.node): {row.get("array") for row in each.rows} for each in record.edited}
-    for edit, node in itertools.product(record.edits, record.run.nodes):
+    for edit, node in itertools.product(record.edits, record.survivors):
         if edit.status == 200 and edit.array not in held.get((edit.call, node), ()):
             yield f"{node} lost {edit}"
 

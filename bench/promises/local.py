@@ -3,6 +3,7 @@
 python -m bench.promises.local RECORD fernmoor --duration 480 --first-fault 150
 python -m bench.promises.local RECORD grove --clients 10 --broken fence
     unshare --net --mount python -m bench.promises.local RECORD --apart --faults "cut:etcd full:leader"
+    unshare --net --mount python -m bench.promises.local RECORD --apart --nodes 7 --draw 1 --duration 3600
 """
 
 import argparse
@@ -22,10 +23,13 @@ from bench.ports import ports_for_a_site
 from bench.promises import check
 from bench.promises.broken import BREAKAGES
 from bench.promises.distant import distant_running
+from bench.promises.drawn import draw_faults
 from bench.promises.faults import Machine, can_cause, cause
 from bench.promises.rack import rack_running
 from bench.promises.recorder import Load, add_load_arguments, record_run
 from bench.promises.site import Site
+from soundfix.cluster.files.settings import LogSettings
+from soundfix.cluster.files.site_folder import count_replicas
 
 USUAL_FAULTS = (
     "kill:leader pause:etcd empty:calibrator pause:leader kill:etcd old:leader "
@@ -110,6 +114,7 @@ def main() -> None:
     add_load_arguments(parser)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--faults", default=USUAL_FAULTS, help="taken in turn")
+    parser.add_argument("--draw", type=int, metavar="SEED", help="draw the faults at random instead")
     parser.add_argument("--first-fault", type=int, default=150, help="seconds from the start")
     parser.add_argument("--fault-every", type=int, default=30, help="seconds")
     parser.add_argument("--take-vote-after", type=float, help="seconds of a replica's silence")
@@ -122,11 +127,16 @@ def main() -> None:
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
-    plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
+    faults = zip(times_s, itertools.cycle(args.faults.split()))
+    if args.draw is not None:
+        sizes = args.nodes, count_replicas(args.nodes, None)
+        patience_s = args.take_vote_after or LogSettings().take_vote_after_s
+        faults = draw_faults(args.draw, times_s, *sizes, patience_s, args.apart)
+    plan = [(args.first_fault / 2, "copy:all"), *faults]
     load = Load.of(args)
     site = args.record.absolute() / "site"
     together = site_running(site, args.nodes, args.broken, args.small, args.take_vote_after)
-    running = rack_running(site, args.nodes) if args.apart else together
+    running = rack_running(site, args.nodes, "", args.take_vote_after) if args.apart else together
     if args.round_trip:
         running = distant_running(site, args.nodes, args.round_trip, args.far)
     record_locally(site.parent, load, plan, running)

@@ -134,9 +134,8 @@ class Asker:
             record.append(self._folder, record.Holders(time.time(), by_role, seats))
             await asyncio.sleep(_HOLDERS_EVERY_S)
 
-    async def try_tokens(self) -> None:
+    async def try_tokens(self, site: Site) -> None:
         """Make each call with each role's token, a made-up one, and one that was just revoked."""
-        site = self._site
         url, admin = f"{site.urls[site.names[0]]}/v1/tokens", site.bearer("admin")
         async with self._session.post(url, json={"role": "admin", "label": "check"}, headers=admin) as answer:
             issued = await answer.json()

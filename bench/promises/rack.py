@@ -95,7 +95,9 @@ class RackMachine(Machine):
 
 
 @contextlib.contextmanager
-def rack_running(folder: Path, num_nodes: int, tables: str = "") -> Iterator[tuple[Site, dict[str, Machine]]]:
+def rack_running(
+    folder: Path, num_nodes: int, tables: str = "", take_vote_after_s: float | None = None
+) -> Iterator[tuple[Site, dict[str, Machine]]]:
     """`tables` are added to the settings."""
     if any(name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()):
         sys.exit("--apart needs namespaces of its own: run it under `unshare --net --mount`")
@@ -117,6 +119,8 @@ def rack_running(folder: Path, num_nodes: int, tables: str = "") -> Iterator[tup
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     settings = folder / "soundfix.toml"
     text = settings.read_text().replace("\n[calibration]\n", "\n")
+    if take_vote_after_s:
+        text = text.replace("[log]\n", f"[log]\ntake_vote_after_s = {take_vote_after_s}\n", 1)
     settings.write_text(re.sub(r'"disk/(\w+)"', r'"\1/data"', text) + tables)
     _run("ip link set lo up")
     site, machines = Site.load(folder), {}

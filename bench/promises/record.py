@@ -208,6 +208,11 @@ def read(folder: Path, kind: type) -> list:
     return msgspec.json.Decoder(kind).decode_lines(path.read_bytes()) if path.exists() else []
 
 
+def gone_in(folder: Path) -> set[str]:
+    """Return the nodes that are never to return."""
+    return {name for fault in read(folder, Fault) if fault.kind == "gone" for name in fault.nodes}
+
+
 class Record:
     """All of a run, in memory, but for the stored reports."""
 
@@ -221,6 +226,7 @@ class Record:
         self.markings, self.marks = read(folder, Marking), read(folder, Marks)
         self.edits, self.edited = read(folder, Edit), read(folder, Edited)
         self.faults = sorted(read(folder, Fault), key=lambda fault: fault.start_s)
+        self.survivors = set(self.run.nodes) - gone_in(folder)
         paths = sorted(folder.glob("clients/*"), key=lambda path: int(path.stem))
         self.followers = [msgspec.msgpack.decode(path.read_bytes(), type=Follower) for path in paths]
         self.feeds = {path.stem: path.read_bytes().splitlines() for path in sorted(folder.glob("feeds/*"))}

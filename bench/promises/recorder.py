@@ -24,7 +24,7 @@ from bench.promises.ending import PROGRESS_S, Reader
 from bench.promises.followers import NOT_YET, Following, follow_all, open_session
 from bench.promises.gateway import Gateway
 from bench.promises.lookups import Asker
-from bench.promises.record import Follower, Run
+from bench.promises.record import Follower, Run, gone_in
 from bench.promises.site import Site
 
 _SETTLE_S = 10.0  # for the last sounds' final revisions
@@ -124,6 +124,8 @@ async def _record(
         while asker.latest_sound_s < run.end_s - _SETTLE_S and time.time() < run.end_s + PROGRESS_S:
             await asyncio.sleep(1)
         await asyncio.sleep(run.end_s + _SETTLE_S - time.time())
+        site = site.without(gone_in(folder))
+        reader = Reader(site, session, folder)
         await asyncio.gather(*itertools.starmap(reader.save_history, (await reader.cursors()).items()))
         ends = await reader.cursors()
         run.last_cursor = last_cursor.value = max(ends.values())
@@ -133,7 +135,7 @@ async def _record(
         await asyncio.gather(*(reader.save_node(name, run.last_cursor) for name in ends))
         await reader.save_calibrations(list(ends))
         if list(ends) == site.names:
-            await asker.try_tokens()
+            await asker.try_tokens(site)
 
 
 def add_load_arguments(parser: argparse.ArgumentParser) -> None:

@@ -120,7 +120,7 @@ def a_report_is_in_one_live_event(record: Record) -> Breaches:
 def every_node_ends_with_the_same_feed(record: Record) -> Breaches:
     if not any(line["status"] == "located" for line in record.lines):
         yield "nothing was located"
-    for node in record.run.nodes:
+    for node in sorted(record.survivors):
         if node not in record.feeds:
             yield f"{node} did not come back"
         elif record.feeds[node] != record.texts:
@@ -155,6 +155,9 @@ def clients_see_no_gap_repeat_or_change(record: Record) -> Breaches:
             wanted_by_query[str(follower.query)] = _wanted(record.lines, follower)
         must, may = wanted_by_query[str(follower.query)]
         seen = np.isin(cursors, got["cursor"])
+        if not follower.moves and follower.home not in record.survivors:
+            must = must & (cursors <= got["cursor"].max(initial=0))
+            may = must
         yield from (f"{who} missed {c}" for c in cursors[must & ~seen])
         yield from (f"{who} got {c}, which it did not ask for" for c in cursors[seen & ~may])
         yield from (f"{who} missed the revision {c}" for c in _dropped(record.lines, seen, may & ~must))

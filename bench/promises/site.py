@@ -7,7 +7,7 @@ import ssl
 import tomllib
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http.client import HTTPException
 from pathlib import Path
 
@@ -34,6 +34,9 @@ class Site:
     @property
     def names(self) -> list[str]:
         return list(self.urls)
+
+    def without(self, names: set[str]) -> "Site":
+        return replace(self, urls={name: url for name, url in self.urls.items() if name not in names})
 
     def bearer(self, role: str) -> dict[str, str]:
         return {"Authorization": f"Bearer {self.tokens[role]}"}
