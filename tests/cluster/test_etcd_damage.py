@@ -130,7 +130,7 @@ def test_late_copies_of_the_first_records_do_not_hide_a_sound_member_or_a_wrong_
         # A member that is asked to stop first stores all that it has applied.
         await cluster.backings["n1"]._home.catch_up()
         while await cluster.leader() == "n1":
-            await cluster.backings["n1"]._hand_lead_to("n2")
+            await cluster.backings["n1"]._lead._hand_lead_to("n2")
         cluster.signal("n1", signal.SIGTERM)
         while cluster.backings["n1"]._voter._member.running:
             await asyncio.sleep(0.05)
