@@ -6,6 +6,7 @@ import pytest
 from soundfix.simulator.truth import make_world
 from soundfix.site.backfill import backfill, copies, past
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
+from soundfix.site.feed.repeats import Repeats
 from tests.support.locate.forest import START_S, hear
 from tests.support.site.site import Run
 from tests.support.site.stage import GROVE, Stage, shots
@@ -99,3 +100,23 @@ def test_a_busy_part_seeks_the_copies_of_many_lines_at_once(monkeypatch):
         ids.update(line.report_ids)
     run.until(100)
     assert ids <= set().union(*sought) and sum(not ids.isdisjoint(each) for each in sought) <= 5
+
+
+def compared_and_merged(step_s):
+    """Half of the clocks in the middle of a busy site step, and no calibration ever shows it."""
+    run = Run(make_world("fernmoor", 18, num_arrays=800, duration_s=40))
+    reports, calibration = run.history._reports, run.calibration
+    xy_m = calibration.placements["position_m"][calibration.arrays["placement"][reports["array"]], :2]
+    is_stepped = (reports["array"] % 2 == 0) & (np.hypot(*(xy_m - xy_m.mean(axis=0)).T) < 1200)
+    reports["array_time_s"][is_stepped & (reports["received_s"] > run.now_s + 20)] += step_s
+    queue, compared = run.start()._leader.backfill, []
+    seek, queue.seek_copies = queue.seek_copies, lambda lines: (compared.extend(lines), seek(lines))
+    run.until(90)
+    return len(compared), {each.location.event for each in run.feed if each.location.merged_into}
+
+
+def test_a_busy_part_searches_for_fewer_copies_and_merges_the_same_ones(monkeypatch):
+    num_compared, merged = compared_and_merged(1.5)
+    monkeypatch.setattr(Repeats, "_is_worth_comparing", lambda *_: True)
+    num_suspected, all_merged = compared_and_merged(1.5)
+    assert num_compared < num_suspected and merged == all_merged and len(merged) > 5

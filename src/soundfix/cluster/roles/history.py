@@ -2,6 +2,7 @@
 
 import bisect
 import copy
+import gc
 import logging
 import math
 import operator
@@ -43,6 +44,7 @@ from soundfix.store.schema.blocks import ArchiveDamaged, join
 _NICENESS = 10  # after live reports, and before calibration
 _PART_NICENESS = 19  # after calibration too
 _CACHED_EPOCHS = 6
+_YOUNG_OBJECTS = 100_000  # A job makes fewer, so it is seldom held up by collections of all the code's own.
 _HELD_S = 3600.0
 _SCAN_STEPS = 8  # Each is twice as long as the last, so one scan passes at most about a segment.
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
@@ -233,6 +235,7 @@ class Held(Executor):
 
 def _in_spare_time(job: Callable[[], _Result]) -> _Result:
     use_spare_time()
+    gc.set_threshold(_YOUNG_OBJECTS)
     return job()
 
 

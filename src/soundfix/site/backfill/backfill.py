@@ -13,7 +13,7 @@ associated stays owed, and is tried again later, while the sweep goes on without
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import groupby
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -69,6 +69,7 @@ _WAY_S = 3.0  # the arrays that locate a sound hear it within this
 _MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
 _RECENT_REPORTS = 300_000  # A debt is old once its ground has made so many more: 40 s of a busy part.
 _LONG_REPORTS = 100_000  # A second sweep of a span in which its ground made so many would take seconds.
+_SEARCHED_S = 12.0  # A search for one line's copies reads the events of so long.
 _LEAST_PUT_OFF = 2000  # report ids; a stretch that cannot be read is narrowed down to this
 
 _Sounds = tuple[Looked, Epoch]
@@ -211,7 +212,7 @@ class Backfill:
     def seek_copies(self, lines: list[Revision]) -> None:
         """Compare some events with their neighbours, though none of their reports is owed a look."""
         if len(self._stragglers.rows):
-            # A busy part has some every second, and each search reads 12 s of its events.
+            # A busy part may have some every second.
             self._uncompared += lines
             return
         for line in lines:
@@ -268,10 +269,11 @@ class Backfill:
             )
 
     def _compare_together(self, now_s: float) -> None:
-        """Do `seek_copies` for the lines that have waited, with one search for each window."""
+        """Do `seek_copies` for the lines that have waited, with one search for those of about one time."""
         sounds = sorted((line.location.time or 0.0, line.report_ids) for line in self._uncompared)
-        for _, group in groupby(sounds, lambda sound: sound[0] // (2 * WINDOW_S)):
-            times_s, id_lists = zip(*group, strict=True)
+        gaps = np.flatnonzero(np.diff([time_s for time_s, _ in sounds]) > _SEARCHED_S) + 1
+        for start, stop in pairwise([0, *gaps.tolist(), len(sounds)]):
+            times_s, id_lists = zip(*sounds[start:stop], strict=True)
             self._copies.note(times_s[0], times_s[-1], set().union(*id_lists))
         self._sweeps.insert(0, self._copies.merge(waiting=True))
         self._uncompared, self._compared_s = [], now_s

@@ -12,6 +12,7 @@ so such an event is published, and is marked if it has one of these signs:
 """
 
 from collections import deque
+from itertools import islice
 
 import numpy as np
 from cachetools import LRUCache
@@ -24,6 +25,11 @@ from soundfix.site.feed.grouping import VAGUE_CLOCKS_M
 from soundfix.site.feed.places import SHOT
 from soundfix.site.feed.published import Published
 from soundfix.site.storage.labels import Labels
+
+MOST_COPIES_APART_M = 300.0
+"""Two copies of one sound are no further apart than this, on either axis."""
+LEAST_COPIED_ARRAYS = 7
+"""Fewer arrays may each have missed one of two sounds."""
 
 _MOMENT_S = 2.0  # Two events of one sound are within this time, unless receipts show their clocks' step.
 _REMAINS_S = 0.8  # An echo that is loud enough to be reported has gone under 270 m out of its way.
@@ -40,6 +46,7 @@ _SETTLED_S = 10.0  # By this time after its first line, an event has all its pro
 _HIDDEN_STEP_S = 4.0  # The receipts of even a slow radio show a longer step.
 _LOUD_REPORTS = 9  # of both events
 _RECENT_SOUNDS, _RECENT_INCIDENTS = 4, 2000
+_MOST_UNSIFTED_EVENTS = 60  # Among no more in some seconds, a search for copies costs little.
 _MOST_COMPARED = 2  # Each look costs a job. A step that makes more is soon found, and swept.
 
 
@@ -94,7 +101,19 @@ class Repeats:
         """Return the lines that may be copies by other clocks, once they are ready to be compared."""
         count = sum(each.location.published + _SETTLED_S <= now_s for each in self._copies)
         taken, self._copies = self._copies[:count], self._copies[count:]
-        return taken[:_MOST_COMPARED]
+        return list(islice(filter(self._is_worth_comparing, taken), _MOST_COMPARED))
+
+    def _is_worth_comparing(self, first: Revision) -> bool:
+        """A first line has few reports, so a busy part has one every second that shares no array by chance.
+
+        Its event nearly always does by now. Such a part soon notices a long step of clocks by itself.
+        """
+        time_s, own = first.location.time or 0.0, self._published.events.get(first.location.event, first)
+        others = self._published.between(time_s - _MOMENT_S, time_s + _MOMENT_S, thoroughly=False)
+        return len(others) <= _MOST_UNSIFTED_EVENTS or any(
+            _could_be_merged(own, each) and self._arrays(own).isdisjoint(self._arrays(each))
+            for each in others
+        )
 
     def _has_twin(self, new: Revision, beside: str) -> bool:
         """Note a line, and return whether it shares no array with one of its incident's recent sounds."""
@@ -138,6 +157,16 @@ class Repeats:
 
     def _arrays(self, line: Revision) -> set[int]:
         return line.arrays or set(self._labels.arrays(line.report_ids).tolist())
+
+
+def _could_be_merged(one: Revision, other: Revision) -> bool:
+    """Return whether two bangs are as near, and as well heard, as the backfill asks of copies."""
+    ones, others = one.location, other.location
+    if abs((ones.time or 0.0) - (others.time or 0.0)) > _MOMENT_S or others.x is None or others.y is None:
+        return False
+    is_near = max(abs((ones.x or 0.0) - others.x), abs((ones.y or 0.0) - others.y)) <= MOST_COPIES_APART_M
+    is_loud = len(one.report_ids) + len(other.report_ids) >= LEAST_COPIED_ARRAYS
+    return is_near and is_loud and ones.kind == others.kind and ones.ellipse is not None
 
 
 def _may_be_one(new: Revision, other: Revision) -> bool:
