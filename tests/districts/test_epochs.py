@@ -3,6 +3,7 @@
 from contextlib import closing
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.sim3 import Sim3, tied_axes
 from soundfix.calibrate.state.working_map import site_time_s
+from soundfix.cluster.roles.core_epochs import CoreEpochs
 from soundfix.cluster.roles.pool import ProcessPool
 from soundfix.districts.assignment import assign
 from soundfix.districts.compose import compose
@@ -18,10 +20,11 @@ from soundfix.districts.district import District
 from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.handover import heirs_of, with_homes_kept
 from soundfix.districts.plan import NO_DISTRICT
-from soundfix.districts.routine import is_routine
+from soundfix.districts.routine import Reading, is_routine, is_routine_for
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.replay import Inline
 from soundfix.site.replaying.calibration_run import Hosting
 from soundfix.store.schema.district_epochs import Chain, VersionChain
 from soundfix.store.schema.epochs import pack_calibration
@@ -263,3 +266,66 @@ def test_only_fresh_clocks_and_air_are_routine(site, monkeypatch, table, field, 
     last = site.versions[1].calibration
     (rows := getattr(last, table).copy())[field][0] += change
     assert is_routine(last, replace(last, **{table: rows})) != is_news
+
+
+def with_step(site, array):
+    """Return the site's next epoch as a `Reading`, in which one array's clock has stepped."""
+    last = site.versions[district := int(site.plan.home[array])]
+    (clocks := last.calibration.clocks.copy())["offset_s"][last.arrays[clocks["array"]] == array] += 0.3
+    version = replace(last, number=last.number + 1, calibration=replace(last.calibration, clocks=clocks))
+    return Reading(site.epoch, list((site.versions | {district: version}).values()))
+
+
+def test_an_epoch_is_routine_for_a_reader_unless_its_own_arrays_frames_or_times_change(site, monkeypatch):
+    monkeypatch.setitem(vars(SAMPLING), "large_arrays", 10)
+    last, stitch = Reading(site.epoch, list(site.versions.values())), site.epoch.stitch
+    stepped, *others = np.intersect1d(site.plan.own(1, 200), site.whole.clocks["array"]).tolist()
+    assert is_routine_for(np.array(others), last, with_step(site, stepped))
+    assert not is_routine_for(np.array([stepped, *others]), last, with_step(site, stepped))
+    key, old = next(iter(stitch.alignments.items()))
+    later = replace(old, time=replace(old.time, shift_s=old.time.shift_s + 0.05))
+    for changed in (
+        replace(stitch, frames=tuple(each.named("f99") for each in stitch.frames)),
+        replace(stitch, alignments=stitch.alignments | {key: later}),
+        replace(
+            stitch, alignments=stitch.alignments | {key: replace(old, site_from_district=Sim3(scale=2.0))}
+        ),
+    ):
+        assert not is_routine_for(
+            np.array(others), last, last._replace(epoch=replace(site.epoch, stitch=changed))
+        )
+
+
+def test_a_core_enters_its_own_news_at_once_and_any_other_epoch_within_a_minute(site, monkeypatch):
+    monkeypatch.setitem(vars(SAMPLING), "large_arrays", 10)
+    others, own, *rest = np.intersect1d(site.plan.own(1, 200), site.whole.clocks["array"]).tolist()
+    readings = [None, with_step(site, others), *[with_step(site, own)] * 40]
+    readings.insert(1, Reading(site.epoch, list(site.versions.values())))
+    for number, reading in enumerate(readings[1:], 1):
+        readings[number] = reading._replace(
+            versions=[replace(each, number=number) for each in reading.versions]
+        )
+    reader = SimpleNamespace(
+        homes=lambda *_: list(site.versions),
+        site_epoch=lambda number: readings[number].epoch,
+        versions=lambda number, _: readings[number].versions,
+        around=lambda *_: None,
+    )
+    entered, ground = [], SimpleNamespace(read_arrays=np.array([own, *rest]))
+    core = SimpleNamespace(ground=ground, needs_epoch=False, prepare=lambda n, *_: n, enter=entered.append)
+    epochs = CoreEpochs(core, SimpleNamespace(districts=reader), Inline())
+    for stored, now_s in (
+        (1, 0),
+        (2, 4),
+        (3, 8),
+        (4, 12),
+        (5, 16),
+        (5, 47),
+        (5, 49),
+        (6, 50),
+        (6, 57),
+        (40, 58),
+    ):
+        epochs.follow(stored, now_s, wait=False)
+        entered.append(-now_s)
+    assert entered == [1, 0, -4, 3, -8, -12, -16, -47, 5, -49, -50, 6, -57, 40, -58]

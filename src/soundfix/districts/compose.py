@@ -108,14 +108,8 @@ class _Share:
         """Return the `excerpt` of these arrays, in the site's frames and time."""
         alignments, chosen = [stitch.alignments[piece.key] for piece in version.pieces], _bytes(own, numbers)
         found = self._in_own_axes(version, own, numbers, stitch)
-        maps = _bytes(
-            [replace(each, time=TimeShift(), verdicts=()) for each in alignments],
-            [(piece.index, piece.frame, piece.bounds_m) for piece in version.pieces],
-            [(stitch.frames[each.frame].origin_lat_lon, each.verdicts.count("")) for each in alignments],
-            version.calibration.regions["frame"],
-        )
         placements = self._placements.result(
-            (version.calibration.placements, version.shape_errors, chosen, maps),
+            (version.calibration.placements, version.shape_errors, chosen, maps_of(version, stitch)),
             lambda: _in_site_frames(found.placements, version, own, stitch),
         )
         clocks, regions, sounds = joined(found.clocks), joined(found.regions), joined(found.kept_sounds)
@@ -154,6 +148,17 @@ class _Share:
             return excerpt(named, own, numbers, _are_in_pieces(version))
 
         return self._excerpt.result((*_identity(version), _bytes(own, numbers), verdicts), make)
+
+
+def maps_of(version: Version, stitch: Stitch) -> bytes:
+    """Return all that says where a version's placements lie in the site's frames, for comparing."""
+    alignments = [stitch.alignments[piece.key] for piece in version.pieces]
+    return _bytes(
+        [replace(each, time=TimeShift(), verdicts=()) for each in alignments],
+        [(piece.index, piece.frame, piece.bounds_m) for piece in version.pieces],
+        [(stitch.frames[each.frame].origin_lat_lon, each.verdicts.count("")) for each in alignments],
+        version.calibration.regions["frame"],
+    )
 
 
 def _with_seams(solutions: Table, numbers: Ints, before: Calibration, after: Calibration) -> Table:

@@ -19,8 +19,9 @@ from soundfix.districts.version import Version
 from soundfix.model.calibration import last_numbers
 
 _GATHER_S = 0.5  # A new version waits this long for others, which one cause may bring together.
-_LEAST_GAP_S = 4.0  # Every reader works on every epoch, and a reboot must still be mended within 20 s.
-_ROUTINE_GAP_S = 40.0  # Versions that bring no news wait until this long after the last epoch.
+_LEAST_GAP_S = 4.0  # Many readers work on each epoch, and a reboot must still be mended within 20 s.
+ROUTINE_GAP_S = 40.0
+"""Versions that bring no news wait until this long after the last epoch."""
 # A new plan's first epoch waits for its heirs, which are the districts that become home to placed arrays.
 _HEIR_WAIT_S = 10.0
 _NEW_HEIR_WAIT_S = 60.0  # All the ground of an heir that has no version yet would go out of use.
@@ -104,7 +105,7 @@ class EpochMaker:
             self.newest[version.district] = version
             named = self.versions.get(version.district)
             if self._plan and named and named.serial >= (version.plan, version.number - version.num_routine):
-                self._routine_s = min(self._routine_s, max(now_s + _GATHER_S, self._made_s + _ROUTINE_GAP_S))
+                self._routine_s = min(self._routine_s, max(now_s + _GATHER_S, self._made_s + ROUTINE_GAP_S))
             elif self.epoch.number or self._plan == 0 or version.pieces:
                 self._changed_s = min(self._changed_s, now_s)
 

@@ -1,10 +1,18 @@
-"""Tells a district's routine versions, which only keep its clocks and its air fresh, from those with news."""
+"""Tells routine versions and epochs, which only keep the clocks and the air fresh, from those with news."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.working_map import site_time_s
-from soundfix.model.arrays import Table
+from soundfix.districts.compose import maps_of
+from soundfix.districts.epochs import SiteEpoch
+from soundfix.districts.excerpts import excerpt
+from soundfix.districts.stitching.stitch import Stitch
+from soundfix.districts.version import Version
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
 
 _SAME = {
@@ -21,10 +29,52 @@ _STEP_S = 0.015
 _AIR_SIGMAS, _AIR_MPS = 2.0, 0.3
 
 
-def is_routine(last: Calibration, new: Calibration) -> bool:
-    """Return whether a large map from sounds has changed so little that its readers can wait for it."""
+class Reading(NamedTuple):
+    """An epoch, with the versions that one reader needs of it, by rising district."""
+
+    epoch: SiteEpoch
+    versions: Sequence[Version]
+
+
+def is_routine_for(arrays: Ints, last: Reading, new: Reading) -> bool:
+    """Return whether a reader of only these arrays can wait for an epoch, since its news is of others."""
+    stitches = last.epoch.stitch, new.epoch.stitch
+    if not last.epoch.plan == new.epoch.plan > 0 or stitches[0].frames != stitches[1].frames:
+        return False
+    return [each.district for each in last.versions] == [each.district for each in new.versions] and all(
+        maps_of(old, stitches[0]) == maps_of(now, stitches[1])
+        and _has_same_time(now, *stitches)
+        and (old.serial == now.serial or _is_routine_among(arrays, old, now))
+        for old, now in zip(last.versions, new.versions, strict=True)
+    )
+
+
+def _is_routine_among(arrays: Ints, last: Version, new: Version) -> bool:
+    rows = np.flatnonzero(np.isin(last.arrays, arrays))
+    is_alike = last.plan == new.plan and np.array_equal(last.arrays, new.arrays)
+    return is_alike and is_routine(last.calibration, new.calibration, rows)
+
+
+def _has_same_time(version: Version, last: Stitch, new: Stitch) -> bool:
+    """A piece's clocks are those on its border, where a slope of time shows most."""
+    for piece in version.pieces:
+        was_s, is_s = (each.alignments[piece.key].site_clocks(piece)["offset_s"] for each in (last, new))
+        if not (len(piece.clocks) and (np.abs(is_s - was_s) < _STEP_S).all()):
+            return False
+    return True
+
+
+def is_routine(last: Calibration, new: Calibration, arrays: Ints | None = None) -> bool:
+    """Return whether a large map from sounds has changed so little that its readers can wait for it.
+
+    Given `arrays`, it speaks only of those.
+    """
     if len(new.arrays) < SAMPLING.large_arrays or any(frame.is_surveyed for frame in new.frames):
         return False
+    if arrays is not None:
+        last, new = (
+            excerpt(each, arrays, arrays, np.ones(len(each.placements), bool)) for each in (last, new)
+        )
     if last.frames != new.frames or not all(
         np.array_equal(getattr(last, table)[name], getattr(new, table)[name])
         for table, names in _SAME.items()

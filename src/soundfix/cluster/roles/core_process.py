@@ -6,11 +6,12 @@ import math
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
+from soundfix.cluster.roles.core_epochs import CoreEpochs
 from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
 from soundfix.cluster.roles.huge_pages import use_huge_pages
 from soundfix.cluster.roles.messages import (
@@ -32,8 +33,6 @@ from soundfix.cluster.roles.messages import (
 from soundfix.cluster.roles.priorities import yield_to_cores, yield_to_node
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
-from soundfix.site.parts.ground import Ground
-from soundfix.site.parts.prepared import Prepared
 from soundfix.site.site import Site
 from soundfix.site.warm import warm_up
 from soundfix.store.archive.reader import Archive, extend_roster
@@ -62,8 +61,6 @@ class CoreHost:
 
     def __init__(self, begin: Begin, executor: Executor, threads: Executor) -> None:
         """`executor` runs the backfill. `threads` make each epoch ready."""
-        self._threads = threads
-        self._epochs = Archive(Path(begin.archive))
         self._roster = Roster()
         extend_roster(self._roster, begin.arrays, begin.kinds)
         self._history = ArchiveHistory(
@@ -78,8 +75,7 @@ class CoreHost:
             self._roster, self._history, backfill, begin.planned.assignment(), names_reports=False
         )
         self._status = begin.status
-        self._epoch = 0
-        self._preparing: Future[Prepared] | None = None
+        self._epochs = CoreEpochs(self._site, Archive(Path(begin.archive)), threads)
         self._adopt(wait=True)
         self._term: int | None = None
         self._unheard, self._site_heard_s = bytearray(), -math.inf
@@ -202,18 +198,7 @@ class CoreHost:
             self._site.receive(self._history.mask(reports), stop_id, self._site_heard_s)
 
     def _adopt(self, wait: bool) -> None:
-        """Go on toward the newest stored epoch for the present ground, or all the way there."""
-        while self._epoch != self._status.epoch or self._site.needs_epoch:
-            if self._preparing is None:
-                self._preparing = self._threads.submit(self._prepare, self._status.epoch, self._site.ground)
-            if not (wait or self._preparing.done()):
-                return
-            prepared, self._preparing = self._preparing.result(), None
-            self._site.enter(prepared)
-            self._epoch = prepared.epoch.number
-
-    def _prepare(self, epoch: int, ground: Ground) -> Prepared:
-        return self._site.prepare(epoch, self._epochs.districts.around(epoch, ground.read_arrays), ground)
+        self._epochs.follow(self._status.epoch, time.monotonic(), wait=wait)
 
 
 def _serve(parent: Parent) -> None:

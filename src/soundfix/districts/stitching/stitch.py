@@ -12,7 +12,7 @@ from scipy.interpolate import RegularGridInterpolator
 from soundfix.calibrate.state.sim3 import Sim3, tying_of
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.times import TimeShift
-from soundfix.model.arrays import Floats
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Frame
 
 _GRID_KNOTS = 5  # on each axis; between them the error is overstated by a few hundredths at most
@@ -45,6 +45,11 @@ class Alignment:
     def site_from_piece(self, piece: Piece) -> Sim3:
         """Return the change from the piece's untied axes."""
         return self.site_from_district.after(tying_of(piece.frame))
+
+    def site_clocks(self, piece: Piece) -> Table:
+        """Return the piece's clocks on the site's time."""
+        own_m = piece.compared["position_m"][piece.clocks["placement"]]
+        return self.time.clocks(piece.clocks, self.site_from_piece(piece).apply(own_m))
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -74,8 +74,4 @@ def _stitch_times(pieces: Sequence[Piece], maps: Stitch, published: Table, now_s
 
 def _site_clocks(pieces: Sequence[Piece], alignments: Mapping[tuple[int, int], Alignment]) -> Table:
     """Return some pieces' clocks on the site's time."""
-    tables = [np.zeros(0, CLOCK)]
-    for piece in pieces:
-        alignment, own_m = alignments[piece.key], piece.compared["position_m"][piece.clocks["placement"]]
-        tables.append(alignment.time.clocks(piece.clocks, alignment.site_from_piece(piece).apply(own_m)))
-    return joined(*tables)
+    return joined(np.zeros(0, CLOCK), *(alignments[piece.key].site_clocks(piece) for piece in pieces))

@@ -170,8 +170,13 @@ class DistrictReader:
 
     def around(self, epoch: int, arrays: Ints | None, tables: tuple[str, ...] = TABLES) -> Calibration:
         """Return `of_districts` for the homes of these arrays. None stands for all."""
-        homes = None if arrays is None else np.unique(self.plan_of(epoch).home_of(arrays)).tolist()
-        return self.of_districts(epoch, homes if self.cut(epoch) else None, tables)
+        return self.of_districts(epoch, self.homes(epoch, arrays), tables)
+
+    def homes(self, epoch: int, arrays: Ints | None) -> list[int] | None:
+        """Return the districts that are home to some arrays in a stored epoch. None stands for all."""
+        if arrays is None or not self.cut(epoch):
+            return None
+        return list(map(int, np.unique(self.plan_of(epoch).home_of(arrays))))
 
     def overview(self, epoch: int) -> Overview:
         """Return a stored epoch in brief."""
