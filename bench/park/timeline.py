@@ -12,14 +12,14 @@ PRINTED_EVERY_S = 20.0
 MILESTONES = (0.5, 0.9, 0.91, 0.93, 0.96)
 
 
-async def keep(site, path):
+async def keep(site, path, every_s=EVERY_S):
     """Append a line to the file now and then, until cancelled."""
     with path.open("a", buffering=1) as file:
         async with site.client(1) as client:
             while True:
                 with contextlib.suppress(OSError):
                     print(json.dumps(await _look(client)), file=file)
-                await asyncio.sleep(EVERY_S)
+                await asyncio.sleep(every_s)
 
 
 async def _look(client):
