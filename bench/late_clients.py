@@ -2,7 +2,8 @@
 
     python -m bench.late_clients 2000 10 --arrays 260000 --nodes 20 --parts 30 --slow 2
 
-The first two arguments are the crowd and its seconds. The rest are those of `bench.whole_node`.
+The first two arguments are the crowd and its seconds. A crowd of one follows the whole feed. The rest are
+those of `bench.whole_node`.
 """
 
 import asyncio
@@ -42,9 +43,13 @@ async def cursor_of(reader):
     return int(found[-1])
 
 
-async def catch_up(options, port, after, end, waits_s):
-    x, y, began_s = *(random.uniform(0, side_m(options)) for _ in "xy"), time.time()
-    query = f"frame=f1&bbox={x},{y},{x + AREA_M},{y + AREA_M}&regions=near&keepalive=0.2&after={after}"
+def area(options):
+    x, y = (random.uniform(0, side_m(options)) for _ in "xy")
+    return f"frame=f1&bbox={x},{y},{x + AREA_M},{y + AREA_M}&regions=near"
+
+
+async def catch_up(port, wanted, after, end, waits_s):
+    query, began_s = f"{wanted}&keepalive=0.2&after={after}", time.time()
     with contextlib.suppress(OSError):
         async with opened(port, query) as reader:
             while await cursor_of(reader) < end:
@@ -58,7 +63,8 @@ async def arrive(count, behind_s, options, port, from_s):
         end = await cursor_of(reader)
     lines_hz, waits_s = options.arrays * LINES_HZ, []
     afters = (end - round(lines_hz * behind_s * random.uniform(0.9, 1.0)) for _ in range(count))
-    crowd = [asyncio.create_task(catch_up(options, port, after, end, waits_s)) for after in afters]
+    catching = (catch_up(port, area(options) * (count > 1), after, end, waits_s) for after in afters)
+    crowd = list(map(asyncio.create_task, catching))
     await asyncio.wait(crowd, timeout=options.duration - 2)
     waits_s = np.array(waits_s + [np.inf] * (count - len(waits_s))) / options.slow
     half_s, most_s, last_s = np.sort(waits_s)[[count // 2, count * 9 // 10, -1]]

@@ -1,10 +1,10 @@
-"""What a large, silent site costs, from nothing but phone fixes and heartbeats, and how soon it locates a shot.
+"""What a large, silent site costs, from only phone fixes and heartbeats, and how soon it locates a shot.
 
     python -m bench.quiet_reserve run --arrays 20000 --nodes 1
     python -m bench.quiet_reserve run --arrays 260000 --nodes 3
 
-Each gateway keeps a connection. Once every array has been heard and the site has settled, its costs are counted
-through a silence. Then come shots, each the first that its ground has ever heard.
+Each gateway keeps a connection. Once every array has been heard and the site has settled, its costs are
+counted through a silence. Then come shots, each the first that its ground has ever heard.
 """
 
 import argparse
@@ -129,7 +129,8 @@ def print_shots(stage, delivered, seen):
         half_s, most_s, last_s = waits_s[[len(waits_s) // 2, len(waits_s) * 9 // 10, -1]]
         print(
             f"Of {len(waits_s)} shots, first line ({name}): {np.isfinite(waits_s).sum()} had one, "
-            f"{(waits_s <= 2).sum()} within 2 s; half {half_s:.2f} s, nine in ten {most_s:.2f}, last {last_s:.2f}"
+            f"{(waits_s <= 2).sum()} within 2 s; "
+            f"half {half_s:.2f} s, nine in ten {most_s:.2f}, last {last_s:.2f}"
         )
     errors_m, majors_m = np.reshape(fits or [np.nan] * 2, (-1, 2)).T
     print(

@@ -6,14 +6,16 @@ node's process and at low priority. So any number of clients cost one page at a 
 """
 
 import asyncio
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
-from soundfix.cluster.service import Service
 from soundfix.feed.packed.lines import PackedLines
 from soundfix.store.archive.reader import Archive
 from soundfix.store.queries.events import lines_between
 from soundfix.web.catching_up import CatchingUp
 from soundfix.web.filters import FeedFilter, FilterIndex
+
+if TYPE_CHECKING:  # The process that reads the archive imports this module, and needs no service.
+    from soundfix.cluster.service import Service
 
 _PAGE_LINES = 16_384  # The archive takes 0.15 s for so many.
 _MOST_PAGES_WAITED = 8  # A client waits for those who are so little further behind, and they go on together.
@@ -35,7 +37,7 @@ class _Wish(NamedTuple):
 class ArchivedShares:
     """One node's. Clients are served in turn, so one that is far behind holds up no other."""
 
-    def __init__(self, service: Service, catching_up: CatchingUp) -> None:
+    def __init__(self, service: "Service", catching_up: CatchingUp) -> None:
         self._service, self._catching_up = service, catching_up
         self._wishes: dict[asyncio.Future[Share], _Wish] = {}
         self._reading: asyncio.Task[None] | None = None

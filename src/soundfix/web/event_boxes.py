@@ -29,14 +29,14 @@ REACH_DEG = 8
 """The longest semi-major axis. It is infinite if a line may be anywhere on the Earth."""
 _NUMBERS = 9
 
-_LEAST_LINES, _MOST_LINES = 2**16, 2**21  # The most are 100 s of the largest site, and take 75 MB.
+_LEAST_LINES, _MOST_LINES = 2**16, 2**20  # The most are 50 s of the largest site, and take 38 MB.
 _KEPT_S = 60.0
 _ROUNDING_DEG = 1e-4  # That is more than 32 bits lose.
 _COMPARED_AT_ONCE = 2**15
 
 
 class EventBoxes:
-    """A ring, which grows until it has at least a minute of the feed."""
+    """A ring, which grows until it has a minute of the feed, or its most lines."""
 
     def __init__(self) -> None:
         self._ring = np.empty((_NUMBERS, _LEAST_LINES), np.float32)
