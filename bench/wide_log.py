@@ -2,6 +2,7 @@
 
     python -m bench.wide_log
     python -m bench.wide_log --entry-kb 225
+    python -m bench.wide_log --no-spread     # every worker reads from etcd's leader
 
 The members and the nodes' clients are real, and the log is trimmed as a site's is. Entries are random bytes,
 which nobody applies. A member's memory levels off only after 6,000 entries.
@@ -24,6 +25,7 @@ import uvloop
 
 from bench.replicas import replicas
 from soundfix.cluster.files.keys import identity_of
+from soundfix.cluster.quorum.fan_out import FanOut
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.tasks import running
@@ -33,12 +35,17 @@ from soundfix.store.log.interface import Unavailable
 FOLLOWERS_A_PROCESS, WARM_UP_S, TRIM_EVERY_S, ROW_S = 4, 10.0, 10.0, 25.0
 
 
-async def follow(settings, number, until_s):
+async def follow(settings, number, num_workers, until_s):
     """Return when each entry was sent, and its delay, as the node with this number sees them."""
     async with connect(settings, identity_of(settings.keys, "n1")) as named:
         members, seen = list(np.roll(list(named.values()), -number)), []
-        live, home = await find_majority(members, 5.0), members[0] if number < len(members) else None
-        log = EtcdLog(members, live.stamp, live.origin.base, 0.2, lambda: home)
+        live, fan_out, rank = await find_majority(members, 5.0), FanOut(), number - len(members)
+
+        def home():
+            shared = fan_out.follower(members, log.leader, rank, num_workers, log.watched_bytes)
+            return members[0] if rank < 0 else shared
+
+        log = EtcdLog(members, live.stamp, live.origin.base, 0.2, home)
         await log.until_connected()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(until_s - time.time()):
@@ -48,9 +55,9 @@ async def follow(settings, number, until_s):
         return [(sent_s, came_s - sent_s) for sent_s, came_s in seen]
 
 
-def follow_several(settings, numbers, until_s):
+def follow_several(settings, numbers, *rest):
     async def together():
-        return await asyncio.gather(*(follow(settings, number, until_s) for number in numbers))
+        return await asyncio.gather(*(follow(settings, number, *rest) for number in numbers))
 
     return np.concatenate(uvloop.run(together()))
 
@@ -79,9 +86,13 @@ async def main(options, folder):
         body, gap_s = os.urandom(options.entry_kb * 1000), options.entry_kb / 1000 / options.mb_s
         groups = np.array_split(np.arange(options.nodes), -(-options.nodes // FOLLOWERS_A_PROCESS))
         with ProcessPoolExecutor(len(groups), multiprocessing.get_context("spawn")) as pool:
-            until_s = start_s + options.duration
+            until_s, num_workers = (
+                start_s + options.duration,
+                (options.nodes - options.replicas) * options.spread,
+            )
             following = [
-                loop.run_in_executor(pool, follow_several, cluster.settings, each, until_s) for each in groups
+                loop.run_in_executor(pool, follow_several, cluster.settings, each, num_workers, until_s)
+                for each in groups
             ]
             async with running(keep_trimming(log, cluster.settings)), asyncio.TaskGroup() as appends:
                 for number in range(round(options.duration / gap_s)):
@@ -106,6 +117,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--replicas", type=int, default=5)
+    parser.add_argument("--spread", action=argparse.BooleanOptionalAction, default=True, help="the workers")
     parser.add_argument("--mb-s", type=float, default=9.0)
     parser.add_argument("--entry-kb", type=int, default=100)
     parser.add_argument("--duration", type=float, default=220.0)

@@ -21,6 +21,7 @@ from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Order, Peers, Progress, answering
 from soundfix.cluster.quorum.election_timer import ElectionTimer
 from soundfix.cluster.quorum.etcd_member import has_no_vote, raft_url
+from soundfix.cluster.quorum.fan_out import FanOut
 from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.quorum.interface import Backing, Embedded, Seats, TakeReports
@@ -142,6 +143,8 @@ class Replicated:
         self._lacks_copies = False
         self._known_trimmed = 0
         self._logged_bytes: Callable[[], int] = int
+        self._etcd_leader: Callable[[], Member | None] = lambda: None
+        self._fan_out = FanOut()
 
     @property
     def waiting_for(self) -> str:
@@ -299,7 +302,7 @@ class Replicated:
         log = EtcdLog(members, live.stamp, live.origin.base, timeout_s, self._fit_home, self.rest)
         log.time_by(lambda: links.patience_s)
         self.relay.gatherer = lambda: self._names.get(log.leader)
-        self._logged_bytes = lambda: log.watched_bytes
+        self._logged_bytes, self._etcd_leader = lambda: log.watched_bytes, lambda: log.leader
         try:
             if self._folder.archived > (head := await _first_head(log)):
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
@@ -355,7 +358,11 @@ class Replicated:
         return not self._lacks_copies
 
     def _fit_home(self) -> Member | None:
-        stays = self._voter and not self._peers.links.is_too_long(self._voter.member.election_timeout_s)
+        if self._voter is None:
+            rank = sum(node.name < self._name for node in self._replicas.workers)
+            place = rank, len(self._replicas.workers) + 1, self._logged_bytes()
+            return self._fan_out.follower(self._replicas.members, self._etcd_leader(), *place)
+        stays = not self._peers.links.is_too_long(self._voter.member.election_timeout_s)
         return self._home if stays and self._disk.is_quick else None
 
     async def _keep_trimming(self, log: EtcdLog) -> None:

@@ -6,7 +6,8 @@ dropped, and no answer means that this node is cut off. Nothing that a client is
 pause etcd can answer from the past (etcd issue 20418).
 
 The member in use is this machine's own, which costs no packets beyond Raft's. Where there is none, or it is
-slow, it is etcd's leader, so that no follower's failure or slow disk holds this node up.
+slow, it is etcd's leader, so that no follower's failure or slow disk holds this node up. On the busiest
+logs a node with no member is given a follower as its home: see `cluster/quorum/fan_out.py`.
 """
 
 import asyncio
@@ -121,7 +122,7 @@ class Member:
         await self.channel.close()
 
 
-# Gives this machine's member, unless it has none that is fit for use.
+# Gives the member to prefer to the leader, if there is one.
 Home = Callable[[], Member | None]
 
 
