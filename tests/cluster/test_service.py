@@ -425,6 +425,27 @@ def test_nodes_share_the_gatherers_entries_and_do_without_it_when_it_is_paused(c
     assert cluster.leader() is leader
 
 
+@pytest.mark.parametrize("fault", ["its own stall", "a dead link"])
+def test_a_node_keeps_to_the_relay_after_a_delay_that_was_not_the_relay_s(cluster, monkeypatch, fault):
+    gatherer = cluster.leader().relay.gatherer()
+    node, dropped = next(node for node in cluster.nodes if node.name != gatherer), []
+    monkeypatch.setattr(node.relay, "drop_link", lambda: dropped.append(True))
+    if fault == "a dead link":
+        monkeypatch.setattr(node.relay, "send", lambda *_: True)
+    for seq in range(150):
+        node.loop.create_task(node.service.submit([report(node.name, 1, seq)]))
+        cluster.step()
+        if seq == 20 and fault == "its own stall":
+            node.log.poll = lambda: None
+        if seq == 45:
+            vars(node.log).pop("poll", None)
+    cluster.run(0.5)
+    assert node.gauge("relayed_records_total", outcome="sent_again")
+    bypassed = node.gauge("relayed_records_total", outcome="bypassed")
+    assert (bool(dropped), bypassed > 30) == (fault == "a dead link",) * 2
+    assert len(stored_reports(cluster, node)) == 150
+
+
 def test_a_record_that_overtakes_an_earlier_one_is_sent_again_and_the_term_goes_on(cluster, monkeypatch):
     cluster.run(0.5)  # for the term's own first record
     node = cluster.leader()

@@ -45,6 +45,8 @@ _RELAYED = (PackedReports, Feed, Beat, DistrictPart)
 # A relayed record that is not back by then is appended directly, and so are those of the next while.
 _RELAY_PATIENCE_S = 0.1
 _DISTRUST_S = 2.0
+# That while ends if both copies land as close together as this. The delay was then the log's or this node's.
+_SAME_STALL_S = 0.1
 # At rest, a record that follows the last entry by this long would have no other to share the next with.
 _LONE_S = 0.05
 # Patience grows by this many round trips: a slow log must not be given every node's entries.
@@ -81,6 +83,10 @@ class Replica:
         self._bundler = bundler
         self._relay = relay
         self._distrust_s = self._applied_s = -math.inf
+        self._first_copies_s: dict[int, float] = {}
+        """By ticket: when a record that was sent both ways came back."""
+        self._doubt: asyncio.TimerHandle | None = None
+        """Replaces the link, unless that proves sound first."""
         self._metrics = metrics
         self._tickets = itertools.count()
         self._writers: dict[int, asyncio.Future[Outcome]] = {}
@@ -113,7 +119,7 @@ class Replica:
         self._bundler.close()
         if self._relay is not None:
             self._relay.deliver = None
-            self._relay.drop_link()
+            self._end_doubt(drops_link=True)
 
     async def commit(self, record: Record, *, persists: bool = False) -> Outcome:
         """Return what the record's first copy did. After `Unavailable` it may yet land.
@@ -131,7 +137,7 @@ class Replica:
         try:
             async with asyncio.timeout(None if persists else timeout_s):
                 if self._may_share(record) and self._relay and self._pass_on(self._relay, data):
-                    return await self._until_relayed(self._relay, applied, append)
+                    return await self._until_relayed(record.ticket, applied, append)
                 append()
                 return await applied
         except TimeoutError:
@@ -157,26 +163,46 @@ class Replica:
     def _pass_on(self, relay: Relay, data: bytes) -> bool:
         """Return whether another node will append the record with its own."""
         gatherer = relay.gatherer() or self._name
-        return gatherer != self._name and time.monotonic() > self._distrust_s and relay.send(gatherer, data)
+        is_passed = (
+            gatherer != self._name and time.monotonic() > self._distrust_s and relay.send(gatherer, data)
+        )
+        if gatherer != self._name and not is_passed:
+            self._metrics.relayed["bypassed"] += 1
+        return is_passed
 
     async def _until_relayed(
-        self, relay: Relay, applied: asyncio.Future[Outcome], append: Callable[[], None]
+        self, ticket: int, applied: asyncio.Future[Outcome], append: Callable[[], None]
     ) -> Outcome:
-        fate = "landed"
+        fate, loop = "landed", asyncio.get_running_loop()
 
         def append_after_all() -> None:
             nonlocal fate
             fate, self._distrust_s = "sent_again", time.monotonic() + _DISTRUST_S
-            relay.drop_link()
+            self._doubt = self._doubt or loop.call_later(_DISTRUST_S / 2, self._end_doubt, True)
+            self._first_copies_s[ticket] = math.inf
             append()
 
         patience_s = _RELAY_PATIENCE_S + _PATIENT_ROUND_TRIPS * self.round_trip_s
-        overdue = asyncio.get_running_loop().call_later(patience_s, append_after_all)
+        overdue = loop.call_later(patience_s, append_after_all)
         try:
             return await applied
         finally:
             overdue.cancel()
             self._metrics.relayed[fate] += 1
+
+    def _note_copy(self, ticket: int) -> None:
+        if self._first_copies_s[ticket] == math.inf:
+            self._first_copies_s[ticket] = time.monotonic()
+        elif time.monotonic() < self._first_copies_s[ticket] + _SAME_STALL_S:
+            self._distrust_s = -math.inf
+            self._end_doubt(drops_link=False)
+
+    def _end_doubt(self, drops_link: bool) -> None:
+        if self._doubt is not None:
+            self._doubt.cancel()
+        self._doubt, self._first_copies_s = None, {}
+        if drops_link and self._relay is not None:
+            self._relay.drop_link()
 
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node had when the call began."""
@@ -197,9 +223,11 @@ class Replica:
             self._metrics.count_record(record, outcome.taken)
             for observe in self.observers:
                 observe(record, outcome)
-            writer = self._writers.get(record.ticket) if record.origin == self.origin else None
-            if writer is not None and not writer.done():
-                writer.set_result(outcome)
+            if record.origin == self.origin:
+                if record.ticket in self._first_copies_s:
+                    self._note_copy(record.ticket)
+                if (writer := self._writers.get(record.ticket)) is not None and not writer.done():
+                    writer.set_result(outcome)
         for tell in self.after_entry:
             tell()
         self.cadence.note_entry(len(data))
