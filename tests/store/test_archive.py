@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import pickle
 import random
 import resource
 import shutil
@@ -393,6 +394,9 @@ def test_a_checkpoint_is_written_only_when_it_changes_and_cannot_go_missing(tmp_
             assert archive.state() == state and list(archive.state().checkpoints) == list(checkpoints)
             archive.select("VACUUM")
             archive.select("PRAGMA wal_checkpoint(TRUNCATE)")
+        news = Changes(state := State(8, checkpoints=steps[-1] | {2: b"new"})).without_checkpoints(steps[-1])
+        writer.write(pickle.loads(sent := pickle.dumps(news)))
+        assert archive.state() == state and len(sent) < 5000
         writer.write(Changes(state := State(9, checkpoints=steps[-1])))
         assert (archive.state(), writer.position()) == (state, 9)
         assert path.with_name(f"{path.name}-wal").stat().st_size < 50_000

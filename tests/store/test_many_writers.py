@@ -14,6 +14,7 @@ from soundfix.site.feed.published import Published
 from soundfix.site.storage.memory import MemoryHistory
 from soundfix.store.archive.checks import read_newest
 from soundfix.store.archive.reader import Archive
+from soundfix.store.feed import following, routing
 from soundfix.store.feed.following import Follower, Inbox
 from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
@@ -203,6 +204,27 @@ class Reader:
         self.view.follow()
         self.view.recall(START_S)
         return self.view.owners
+
+
+def test_cores_that_share_the_reading_of_lines_are_each_told_just_their_own(store, monkeypatch):
+    monkeypatch.setattr(routing, "_KEPT_LINES", 16)
+    draw, feed, masks, told = np.random.default_rng(1), store.ledger.feed, {}, {}
+    followers, num_compared = [Follower(feed) for _ in range(11)], 0
+    for row in range(1, 400):
+        labels = np.array([(array, 1, 1) for array in draw.choice(30, 3)], np.int64).tobytes()
+        write(store, 0, Revision(location(BASE + row), [3 * row, 3 * row + 1, 3 * row + 2], labels))
+        for number in np.flatnonzero(draw.random(11) < np.geomspace(1, 0.05, 11)):
+            if is_new := number not in masks or draw.random() < 0.05:
+                followers[number] = Follower(feed) if draw.random() < 0.5 else followers[number]
+                masks[number] = None if draw.random() < 0.1 else draw.random(draw.integers(1, 40)) < 0.2
+                followers[number].follow(masks[number])
+            lines = following._decode(followers[number].take(store.state)).lines()
+            if not is_new:
+                own = feed.lines.between(told[number], store.state.cursor).concerning(masks[number])
+                assert lines.heads["cursor"].tolist() == own.heads["cursor"].tolist()
+                num_compared += len(own)
+            told[number] = store.state.cursor
+    assert num_compared > 1000
 
 
 def test_a_core_is_told_of_its_own_arrays_lines_and_of_their_retractions_before_the_archive_has_them(store):

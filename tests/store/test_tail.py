@@ -5,13 +5,16 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from soundfix.model.report import REPORT
 from soundfix.store.ledger.recent import RecentReports
 from soundfix.store.ledger.tail import SharedReports, Tail
 
 
-def test_a_reader_gets_every_report_however_far_the_node_has_gone_on():
+@pytest.mark.parametrize("capacity", [2**10, 2**12, 2**14, 2**21])
+def test_a_reader_gets_every_report_however_far_the_node_has_gone_on(monkeypatch, capacity):
+    monkeypatch.setattr("soundfix.store.ledger.tail._CAPACITY", capacity)
     reports, draw = np.zeros(20_000, REPORT), np.random.default_rng(1)
     reports["id"], reports["seq"] = np.arange(len(reports)), draw.integers(1, 2**40, len(reports))
 
@@ -30,4 +33,4 @@ def test_a_reader_gets_every_report_however_far_the_node_has_gone_on():
             reader.next_id = recent.next_id
             first_id = max(reader.next_id - int(draw.integers(0, 3000)), 0)
             assert (reader.by_id(first_id, len(reports)) == reports[first_id : reader.next_id]).all()
-        assert 512 * Path(tail.path).stat().st_blocks < reports.nbytes / 8
+        assert 512 * Path(tail.path).stat().st_blocks < reports.nbytes / (8 if capacity > 2**12 else 4)

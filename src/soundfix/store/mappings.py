@@ -11,8 +11,8 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 
-# A window of this share of its ring soon comes round again. Taking its pages anew would cost 50 ns a report.
-_BUSY_SHARE = 1 / 8
+BUSY_SHARE = 1 / 8
+"""A window of this share of its ring soon comes round again. New pages would cost 50 ns a report."""
 
 
 def _mapping(num_bytes: int) -> mmap.mmap:
@@ -61,7 +61,7 @@ class Ring:
 
     def release(self, first: int, stop: int) -> None:
         """Give back the pages that hold only rows with first <= number < stop, unless the ring is busy."""
-        if stop - first < (1 - _BUSY_SHARE) * len(self.rows):
+        if stop - first < (1 - BUSY_SHARE) * len(self.rows):
             return
         for start, end in self._spans(first, stop):
             start, end = start + -start % mmap.PAGESIZE, end - end % mmap.PAGESIZE

@@ -139,7 +139,7 @@ class Lender:
 
 
 class _Bodies:
-    """The stream of diverted requests. Only the first after each record wakes the event loop."""
+    """The stream of diverted requests. It wakes the event loop only after a read has found it empty."""
 
     def __init__(self, link: socket.socket, line: Line, lender: Lender) -> None:
         self._link, self._line, self._lender = link, line, lender
@@ -150,11 +150,9 @@ class _Bodies:
         self._loop.add_reader(link.fileno(), self._wake)
 
     def read(self) -> None:
-        """Take all that has come, and then watch for more."""
+        """Take all that has come."""
         if self._timer is not None:
             self._timer.cancel()
-            self._timer = None
-            self._loop.add_reader(self._link.fileno(), self._wake)
             self._take((self._read_s + time.monotonic()) / 2)
 
     def close(self) -> None:
@@ -165,20 +163,24 @@ class _Bodies:
 
     def _wake(self) -> None:
         self._loop.remove_reader(self._link.fileno())
-        self._timer, self._read_s = self._loop.call_later(_LONGEST_UNREAD_S, self.read), time.monotonic()
-        self._take(self._read_s)
+        self._take(time.monotonic())
 
     def _take(self, came_s: float) -> None:
-        num_read = _BUNDLE_BYTES
+        self._timer, self._read_s = self._loop.call_later(_LONGEST_UNREAD_S, self.read), time.monotonic()
+        num_read, has_read = _BUNDLE_BYTES, False
         with contextlib.suppress(BlockingIOError, ConnectionError):
             while num_read == _BUNDLE_BYTES:
                 num_read = len(data := self._link.recv(_BUNDLE_BYTES))
-                parts = (self._rest + data).split(END)
+                parts, has_read = (self._rest + data).split(END), True
                 whole = len(parts) - 1 & ~1
                 self._rest, labels = END.join(parts[whole:]), parts[:whole:2]
                 if labels:
                     settle = functools.partial(self._settle, labels)
                     self._lender.take_bodies(labels, parts[1:whole:2], came_s, settle)
+        if not has_read:
+            self._timer.cancel()
+            self._timer = None
+            self._loop.add_reader(self._link.fileno(), self._wake)
 
     def _settle(self, labels: list[bytes], counts: list[int], answers: dict[int, bytes]) -> None:
         self._line.send(Says.SETTLED, 0, encode(Settlement(labels, counts, answers)))

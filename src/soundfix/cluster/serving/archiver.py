@@ -26,6 +26,7 @@ from soundfix.store.archive.reader import Archive
 from soundfix.store.archive.writer import ArchiveWriter
 from soundfix.store.database import may_pass
 from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.tail import MOST_UNARCHIVED
 from soundfix.store.log.rest import Rest
 from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.schema.state import Changes
@@ -41,8 +42,9 @@ _SYNC_EVERY_S = 1.0
 # The core forgets what it published after some seconds, and expects the archive to have it by then.
 _SLOW_DISK_S = 5.0
 _TOO_SLOW = "this node's disk is too slow"
-# Applying waits for the disk beyond this many bytes of records, which bounds memory.
-_MAX_UNSTORED_BYTES = 16 * 2**20
+# Applying waits for the disk beyond this many bytes of records, which bounds memory. They are 5 s of the
+# largest site's, whose writes may take a second on a full machine.
+_MAX_UNSTORED_BYTES = 48 * 2**20
 _MAX_WAITING_READS = 256
 # A read or write that fails oddly leads to a check of the file, this often at the most.
 _CHECK_EVERY_S = 60.0
@@ -109,6 +111,8 @@ class Archiver:
             self._chores = opened(archive_work.open_sealer(path))
             self._files = files.pop_all()
         self._keeps_helpers = False
+        self._written_checkpoints: dict[int, bytes] = {}
+        """At first there are none, since an earlier release's have no rows of their own."""
         self._refusal: str | None = None
         self._writing_since_s = math.inf
         self._num_reading = 0
@@ -154,7 +158,10 @@ class Archiver:
 
     async def until_room(self) -> None:
         """Return once the archive is not too far behind."""
-        while self._unstored_bytes > _MAX_UNSTORED_BYTES:
+        while (
+            self._unstored_bytes > _MAX_UNSTORED_BYTES
+            or self._ledger.state.next_report_id > self.stored.next_report_id + MOST_UNARCHIVED
+        ):
             await self._next_write()
 
     async def flush(self) -> None:
@@ -257,7 +264,7 @@ class Archiver:
                 await asyncio.sleep(WRITE_EVERY_S)
         self._metrics.archive.observe(time.monotonic() - self._writing_since_s)
         self.stored, self._refusal, self._writing_since_s = changes.state, None, math.inf
-        self._in_hand = None
+        self._in_hand, self._written_checkpoints = None, changes.state.checkpoints
         self._ledger.reports.forget(self.stored.least_checked_id)
         self._ledger.copies.forget(self.stored.position)
         for tell in self.on_stored:
@@ -271,7 +278,8 @@ class Archiver:
                 thread.keep_helper()
         # Only the position can show whether a lost process has done a write.
         if changes.state.position > self.stored.position:
-            await self._writer.call(archive_work.write_once, changes, self.cells, may_move=True)
+            news = changes.without_checkpoints(self._written_checkpoints)
+            await self._writer.call(archive_work.write_once, news, self.cells, may_move=True)
         else:
             await self._writer.call(ArchiveWriter.write, changes)
 

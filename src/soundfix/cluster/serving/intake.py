@@ -260,6 +260,8 @@ class Intake:
         try:
             while True:
                 await slots.acquire()
+                if lane is self._live:
+                    self.plain.collect()
                 room = await lane.until_room(window)
                 plain = self.plain.take(room) if lane is self._live else None
                 group = lane.take(room - len(plain.batch.rows) if plain else room)

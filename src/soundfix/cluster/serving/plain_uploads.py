@@ -110,7 +110,6 @@ class PlainUploads:
 
     def take(self, room: int) -> Group | None:
         """Read the oldest requests, with about so many reports. Return them, if any is plain."""
-        self.collect()
         uploads, bundles = self._leave_lane(room)
         if not (uploads or bundles):
             return None

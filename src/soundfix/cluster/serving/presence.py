@@ -290,7 +290,9 @@ class Presence:
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
         state, rest = self._replica.ledger.state, self._replica.rest
-        if (state.cursor, state.epoch) != self._feed_end or _wakes(record, outcome):
+        if state.position == self.waking_position:  # An earlier record of its entry has woken the node.
+            self._feed_end = state.cursor, state.epoch
+        elif (state.cursor, state.epoch) != self._feed_end or _wakes(record, outcome):
             self._feed_end, self.waking_position = (state.cursor, state.epoch), state.position
             rest.wake()
         elif rest.is_resting and isinstance(record, Beat) and time.monotonic() - self._sent_s > _REST_S / 2:

@@ -22,7 +22,7 @@ KERNELS = (
     *(packing._pack, packing._unpack, permits._find_unproven, last_heard._note),
     *(repeats._sift, repeats._split, packing.round_measurements),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
-    *(recent._link, recent._follow_links, recent._lines_of, outlines._read, concerns.rows_concerning),
+    *(recent._link, recent._follow_links, recent._lines_of, outlines._read, concerns.concern_bits),
     *(plain._read, name_table._index, name_table._hash_lines, rendering.with_labels, loads.count_reports),
     *(races._add, races._standing, stamping._stamp),  # A new ledger runs these, and those just above.
 )

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from soundfix.feed.packed.concerns import rows_concerning
+from soundfix.feed.packed.concerns import concern_bits
 from soundfix.feed.packed.integers import (
     MOST_VARINT_BYTES,
     Bytes,
@@ -64,7 +64,8 @@ class PackedLines:
         """Return a copy of those that list or free a report of these arrays. See `Following.arrays`."""
         if arrays is None:
             return PackedLines.join([self])
-        return PackedLines.join([self.take(rows_concerning(self.heads, self.bodies, arrays))])
+        rows = concern_bits(self.heads, self.bodies, arrays.view(np.uint8)).nonzero()[0]
+        return PackedLines.join([self.take(rows)])
 
     def encode(self) -> tuple[bytes, bytes]:
         """Return the sizes and ids of consecutive lines, and their bodies. The rest of a head is left out."""

@@ -214,7 +214,7 @@ class ArchiveWriter:
 
     def _write(self, changes: Changes) -> None:
         execute = self._db.execute
-        write_state(self._db, changes.state)
+        write_state(self._db, changes.state, changes.same_checkpoints)
         if changes.arrays or changes.kinds:
             execute("INSERT INTO names VALUES (?)", [seal((changes.arrays, changes.kinds))])
         if changes.reports is not None:

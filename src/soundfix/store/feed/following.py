@@ -78,12 +78,17 @@ class Follower:
     def take(self, stored: State) -> bytes | None:
         """Return the next message, if there is any news, given the state that the archive has."""
         state, after, archived, change = self._feed.state, self._cursor, stored.cursor, None
+        feed, lines = self._feed, None
         if self._has_changed:
+            feed.router.follow(self, self._arrays)
             after = max(min(after, archived), state.cursor_base)
             change = _Change.of(self._arrays, stored.next_report_id)
         elif (after, self._epoch) == (state.cursor, state.epoch) and not self._verdicts:
             return None
-        lines = self._feed.lines.between(after, state.cursor).concerning(self._arrays)
+        else:
+            lines = feed.router.lines_for(self, feed.lines, after, state.cursor)
+        if lines is None:
+            lines = feed.lines.between(after, state.cursor).concerning(self._arrays)
         packed = bytearray(lines.heads.tobytes()), bytearray(lines.bodies.data)
         message = _Message(state.cursor, state.epoch, archived, *packed, self._verdicts, change)
         self._cursor, self._epoch, self._verdicts, self._has_changed = state.cursor, state.epoch, [], False

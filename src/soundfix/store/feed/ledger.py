@@ -18,6 +18,7 @@ from soundfix.model.location import RegionState
 from soundfix.store.archive.reader import Archive
 from soundfix.store.feed import races
 from soundfix.store.feed.recent import RecentLines
+from soundfix.store.feed.routing import Router
 from soundfix.store.feed.stamping import stamped
 from soundfix.store.feed.steps import ENDS, OldStep, PackedBatch, decode_batch, decode_old_step
 from soundfix.store.schema.records import LEADER, SeatName, part_seat, seat_kind, seat_number
@@ -45,6 +46,7 @@ class FeedLedger:
     def __init__(self, archive: Archive, state: State) -> None:
         self._archive, self.state = archive, state
         self.lines = RecentLines(archive, state.cursor)
+        self.router = Router()
         self._taken_cursor = state.cursor
         self._in_force: list[tuple[int, int, float]] = []
         self._touches = races.Touches()

@@ -14,10 +14,14 @@ from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.recent import AllReports, RecentReports
+from soundfix.store.mappings import BUSY_SHARE
 from soundfix.store.schema.blocks import join
 
-# The file's first page has the lowest id that is still in the file. The rows follow, each at its id.
+# The file's first page has the lowest id that is still in the file. The rows follow, as a ring.
 _ID_BYTES = 8
+_CAPACITY = 2**21
+MOST_UNARCHIVED = _CAPACITY // 2
+"""No further entry may be applied while the archive lacks more reports than this."""
 # Rows stay for this many more writes to the archive, since a child learns of each write a little late.
 _WRITES_KEPT = 4
 
@@ -30,26 +34,31 @@ class Tail:
         self._file = os.memfd_create("soundfix-reports")
         self.path = f"/proc/{os.getpid()}/fd/{self._file}"
         self._archived_ids = deque([first_id], _WRITES_KEPT + 1)
-        os.ftruncate(self._file, _offset(first_id))
+        os.ftruncate(self._file, _offset(0) + _CAPACITY * REPORT.itemsize)
         self._header = np.frombuffer(mmap.mmap(self._file, _ID_BYTES), np.int64)
         self._header[0] = first_id
 
     def catch_up(self) -> None:
         """Take the ledger's new reports. Call it before a child is told of them."""
         if self._next_id < (stop_id := self._reports.next_id):
-            os.pwrite(self._file, self._reports.view(self._next_id, stop_id).data, _offset(self._next_id))
+            # The header goes first, so a child that reads it after its rows knows which of them were whole.
+            self._header[0] = max(self._header.item(0), stop_id - _CAPACITY)
+            for start, stop in _runs(max(self._next_id, stop_id - _CAPACITY), stop_id):
+                os.pwrite(self._file, self._reports.view(start, stop).data, _offset(start))
             self._next_id = stop_id
 
     def note_archived(self, stop_id: int) -> None:
         """Say that the archive now has the reports below this id. Children are told that first."""
-        if self._next_id < stop_id:
-            self._next_id = stop_id
-            os.ftruncate(self._file, _offset(stop_id))
-        start = _offset(self._archived_ids[0]) // mmap.PAGESIZE * mmap.PAGESIZE
+        self.catch_up()
         self._archived_ids.append(stop_id)
-        # The header goes first, so a child that reads it after its rows knows which of them were whole.
-        self._header[0] = self._archived_ids[0]
-        if size := _offset(self._archived_ids[0]) // mmap.PAGESIZE * mmap.PAGESIZE - start:
+        self._header[0] = kept_id = max(self._header.item(0), self._archived_ids[0])
+        if self._next_id - kept_id < BUSY_SHARE * _CAPACITY:
+            for start, stop in _runs(self._next_id, kept_id + _CAPACITY):
+                self._release(_offset(start), _offset(stop - 1) + REPORT.itemsize)
+
+    def _release(self, start: int, stop: int) -> None:
+        start += -start % mmap.PAGESIZE
+        if (size := stop - stop % mmap.PAGESIZE - start) > 0:
             with mmap.mmap(self._file, size, offset=start) as pages:
                 pages.madvise(mmap.MADV_REMOVE)
 
@@ -78,7 +87,10 @@ class SharedReports(AllReports):
         recent = np.zeros(0, REPORT)
         if (start := max(first_id, self.first_id)) < stop_id:
             with Path(self.tail).open("rb", buffering=0) as file:
-                recent = np.fromfile(file, REPORT, stop_id - start, offset=_offset(start))
+                start = max(start, stop_id - _CAPACITY)
+                recent = np.empty(stop_id - start, REPORT)
+                for first, stop in _runs(start, stop_id):
+                    os.preadv(file.fileno(), [recent[first - start : stop - start].data], _offset(first))
                 kept_id = np.frombuffer(os.pread(file.fileno(), _ID_BYTES, 0), np.int64).item()
             recent = recent[max(kept_id - start, 0) :]
         if max(first_id, 0) >= stop_id - len(recent):
@@ -87,4 +99,10 @@ class SharedReports(AllReports):
 
 
 def _offset(report_id: int) -> int:
-    return mmap.PAGESIZE + report_id * REPORT.itemsize
+    return mmap.PAGESIZE + report_id % _CAPACITY * REPORT.itemsize
+
+
+def _runs(first_id: int, stop_id: int) -> list[tuple[int, int]]:
+    """Split at most a ring's worth of ids where the ring ends."""
+    end_id = first_id - first_id % _CAPACITY + _CAPACITY
+    return [(a, b) for a, b in ((first_id, min(stop_id, end_id)), (end_id, stop_id)) if a < b]

@@ -38,7 +38,7 @@ from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.permits import Permits
 from soundfix.store.reports.repeats import NEW, UNSURE, Repeats, split_new
 from soundfix.store.schema.copies import copies_among, not_in_reserve
-from soundfix.store.schema.records import PackedReports, Quotas, Regained, Reports
+from soundfix.store.schema.records import PackedReports, Quotas, Regained, Reports, RosterSize
 from soundfix.store.schema.retention import HORIZON_KEY, decode_horizon
 from soundfix.store.schema.state import Changes, Setting, State
 
@@ -85,6 +85,8 @@ class ReportsApplier:
         """By sender: how often a name of the roster has entered its quota."""
         self._retired_s: dict[str, float] = {}
         """When each array was last retired, if it has not reported since."""
+        self._last_size: RosterSize | None = None
+        """One that the roster has had."""
         self._first_kept_id = 0
         """Retention has deleted the reports below it."""
         marks_id, marks = archive.marks()
@@ -176,8 +178,9 @@ class ReportsApplier:
         if not max(state.least_checked_id, self._first_kept_id) <= record.checked_id <= state.next_report_id:
             return False
         # A deposed member's log may end with records that were drafted on entries which it never had.
-        if size_of(self._roster, record.roster.counts) != record.roster:
+        if record.roster != self._last_size and size_of(self._roster, record.roster.counts) != record.roster:
             return False
+        self._last_size = record.roster
         last_id, last_s = state.checks[-1] if state.checks else (0, -math.inf)
         now_s = max(state.received_s, record.received_s)
         if now_s >= last_s + _CHECK_LASTS_S or state.next_report_id >= last_id + _CHECK_LASTS_REPORTS:

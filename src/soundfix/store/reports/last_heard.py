@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from soundfix.compiler.prefetch import fetch_at
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.model.name_table import hash_names
@@ -141,6 +142,8 @@ def _unheard(count: int) -> Table:
 @brief
 def _note(reports: Table, rows: Table) -> bool:
     is_awaited = False
+    for report in reports:
+        fetch_at(rows[report["array"]], 0)
     for report in reports:
         row = rows[report["array"]]
         row["received_s"], row["sender"] = report["received_s"], report["sender"]

@@ -27,10 +27,11 @@ NEW, REPEAT, UNSURE, COPIED = 0, 1, 2, 3
 _KEPT = 64
 # The n-th kept reports of so many arrays lie together, so one that has reported once takes little memory.
 _BLOCK_ARRAYS = 16_384  # The rows of so many are more than a processor has small pages at hand for.
-_AHEAD = 6  # So many rows take about as long as one miss of the cache.
+_AHEAD = 8  # So many rows take about as long as one miss of the cache.
 _KEY = np.dtype([("array_time_s", "f8"), ("boot", "i8"), ("seq", "i8"), ("sender", "i4")])
 _ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8"), ("highs", "i8")])
 """`highs` has a bit for each kept report, from the newest back: whether no earlier one had a later time."""
+_LAST_BYTE, _LAST_KEY_BYTE = _ARRAY.itemsize - 1, _KEY.itemsize - 1  # A row may straddle lines of the cache.
 
 
 class Repeats:
@@ -95,8 +96,10 @@ def _split(reports: Table, verdicts: NDArray[np.uint8], both: Table) -> int:
 def _sift(
     reports: Table, num_arrays: int, arrays: Table, kept: Table, remember: bool, verdicts: NDArray[np.uint8]
 ) -> None:
-    for i in range(len(reports)):
+    for i in range(-2 * _AHEAD if len(reports) else 0, len(reports)):
         _fetch_ahead(reports, i, num_arrays, arrays, kept)
+        if i < 0:
+            continue
         report = reports[i]
         array, boot, time_s = report["array"], report["boot"], report["array_time_s"]
         if not 0 <= array < num_arrays:
@@ -128,11 +131,13 @@ def _fetch_ahead(reports: Table, i: int, num_arrays: int, arrays: Table, kept: T
     """Begin to load the marks of a later row, and the next key of one whose marks have come by now."""
     array = reports[min(i + 2 * _AHEAD, len(reports) - 1)]["array"]
     if 0 <= array < num_arrays:
-        for offset in range(0, 192, 64):
+        for offset in (0, 64, 128, _LAST_BYTE):
             fetch_at(arrays[array], offset)
-    array = reports[min(i + _AHEAD, len(reports) - 1)]["array"]
+    array = reports[min(i + _AHEAD, len(reports) - 1)]["array"] if i + _AHEAD >= 0 else -1
     if 0 <= array < num_arrays:
-        fetch_at(kept[array // _BLOCK_ARRAYS, arrays[array]["num_noted"] % _KEPT, array % _BLOCK_ARRAYS], 0)
+        key = kept[array // _BLOCK_ARRAYS, arrays[array]["num_noted"] % _KEPT, array % _BLOCK_ARRAYS]
+        fetch_at(key, 0)
+        fetch_at(key, _LAST_KEY_BYTE)
 
 
 @inlined

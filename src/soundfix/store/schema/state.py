@@ -1,8 +1,8 @@
 """What the ledger knows at one position of the log, and what it hands the archive to store."""
 
 import zlib
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 import msgspec
@@ -141,6 +141,10 @@ class State(msgspec.Struct, dict=True):
             self.put_checkpoint(0, self.site_checkpoint)
         self.site_regions, self.site_checkpoint = [], None
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Pickle's own way would hold Python's lock for milliseconds on a large site."""
+        return _decode_state, (msgspec.msgpack.encode(self),)
+
     @cached_property
     def regions(self) -> list[RegionState]:
         """Every region's state. Where several parts list one, as when it has moved, the newest counts."""
@@ -252,6 +256,10 @@ class State(msgspec.Struct, dict=True):
         )
 
 
+def _decode_state(data: bytes) -> State:
+    return msgspec.msgpack.decode(data, type=State)
+
+
 class Setting(msgspec.Struct, frozen=True):
     """A value and the count of writes to it. A deleted one stays, so that a stale write cannot revive it."""
 
@@ -286,3 +294,12 @@ class Changes:
     in_force: list[tuple[int, int, float]] = field(default_factory=list)
     """For each change of the epoch in force: from which, to which, and when."""
     settings: dict[str, Setting] = field(default_factory=dict)
+    same_checkpoints: frozenset[int] = frozenset()
+    """The parts whose checkpoints the archive has, and which are empty in `state`."""
+
+    def without_checkpoints(self, stored: Mapping[int, bytes]) -> "Changes":
+        """Return the changes for an archive that has written these checkpoints. They may take megabytes."""
+        own = self.state.checkpoints
+        same = frozenset(part for part, each in own.items() if each is stored.get(part))
+        state = msgspec.structs.replace(self.state, checkpoints=own | dict.fromkeys(same, b""))
+        return replace(self, state=state, same_checkpoints=same)

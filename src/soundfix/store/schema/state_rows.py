@@ -6,7 +6,7 @@ a row of its own after that. Up to format 4 the first row held those too.
 
 import hashlib
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 from msgspec.structs import asdict
@@ -48,10 +48,14 @@ def read_position(db: sqlite3.Connection) -> int:
     return _read_brief(db).position
 
 
-def write_state(db: sqlite3.Connection, state: State) -> None:
-    """Replace the state, within the caller's transaction."""
-    wanted = [(part, hashlib.sha256(each).digest()[:_HASH_BYTES]) for part, each in state.checkpoints.items()]
+def write_state(db: sqlite3.Connection, state: State, unchanged: Collection[int] = ()) -> None:
+    """Replace the state, within the caller's transaction. The `unchanged` parts keep their checkpoints."""
     stored = _read_brief(db).checkpoint_rows
+    hashes = {part: own for part, own in stored if part in unchanged}
+    wanted = [
+        (part, hashes[part] if part in unchanged else hashlib.sha256(each).digest()[:_HASH_BYTES])
+        for part, each in state.checkpoints.items()
+    ]
     first, *others = (row for (row,) in db.execute("SELECT rowid FROM state NOT INDEXED ORDER BY rowid"))
     if len(others) != len(stored):
         raise ArchiveDamaged("the state is missing")
