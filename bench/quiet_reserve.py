@@ -30,7 +30,7 @@ from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import report_lines
 from soundfix.simulator.laws import BEAT, DIRECT
 from soundfix.simulator.lines import Origin
-from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.scenario import SCENARIOS, Radio
 from soundfix.simulator.senders import Destination, Due, sending
 from soundfix.simulator.stage import draw_stage
 
@@ -49,11 +49,16 @@ def make_world(options):
         uneven=False,
         heartbeat_s=options.heartbeat_s,
         fix_share=options.fixes,
+        radio=Radio(lost_share=0.0),
     )
     stage, slices = Districts(draw_stage(scenario, options.seed)).whole()
     delivered = np.concatenate(list(slices))
     detections = delivered["detection"]
-    return stage, delivered[(detections["path"] == BEAT) | (detections["onset_s"] > options.shots_from)]
+    # Each array's first heartbeat arrives, or the site would go on growing for several more periods.
+    is_lost = np.random.default_rng(options.seed).random(len(delivered)) < Radio().lost_share
+    is_lost &= detections["onset_s"] > options.heartbeat_s
+    is_sent = (detections["path"] == BEAT) | (detections["onset_s"] > options.shots_from)
+    return stage, delivered[is_sent & ~is_lost]
 
 
 async def play(stage, delivered, cluster):

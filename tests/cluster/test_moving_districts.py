@@ -10,7 +10,7 @@ from soundfix.cluster.roles.calibration.district_host import DistrictHost
 from soundfix.cluster.roles.messages import Prepare
 from soundfix.districts.plan import Plan
 from soundfix.model.calibration import has_heading
-from soundfix.model.report import Roster
+from soundfix.model.report import Report, Roster
 from soundfix.model.tie import Tie
 from soundfix.store.ledger.fix_sets import TIES
 from soundfix.store.ledger.settings import TIES_KEY
@@ -18,6 +18,7 @@ from soundfix.store.schema.district_epochs import pack_plan
 from soundfix.store.schema.records import Put, district_seat
 from tests.support.cluster.unlearning import NUM_ARRAYS, Site
 from tests.support.store.cut_sites import CutStore
+from tests.support.store.ledgers import START_S
 
 METRES_A_DEGREE = 111_000
 
@@ -93,3 +94,38 @@ def test_a_quiet_tract_keeps_its_map_once_busy_ground_beside_it_has_outgrown_its
     tract = [site.number(array) for array, at in site.plain.places.items() if at.real > 1700]
     assert (after["position_sigma_m"] <= 1.05 * before["position_sigma_m"])[tract].all()
     assert np.median(after["position_sigma_m"] / before["position_sigma_m"]) < 0.7
+
+
+def tie_and_cut(site, num_arrays):
+    """Tie every array, and make district 1 of the first so many. Each has then sent one heartbeat."""
+    places = ((n, complex(at) / METRES_A_DEGREE) for n, at in site.plain.places.items())
+    ties = [Tie(f"a{n}", at.imag, at.real, 8) for n, at in places]
+    site.store.apply(Put(TIES_KEY, 0, msgspec.msgpack.encode(TIES.packed(ties)[0])))
+    beats = [Report(array=tie.array, boot=1, seq=0, time=START_S + 0.7, kind="heartbeat") for tie in ties]
+    site.store.submit(beats, START_S + 1)
+    site.plain.shots(1000, 1)  # A plain needs some sound, and this one is never reached.
+    replan(site, num_arrays)
+
+
+def replan(site, num_arrays):
+    home, number = np.ones(num_arrays, np.int64), site.store.state.districts.plan + 1
+    assert CutStore.commit(site.store, pack_plan(Plan(home, {1: home[:0]}), number))
+
+
+def test_a_tied_array_that_is_housed_after_its_only_report_gets_its_place(site):
+    tie_and_cut(site, 15)
+    assert len(site.placements_at(60)) == 15
+    replan(site, NUM_ARRAYS)
+    assert len(site.placements_at(200)) == NUM_ARRAYS
+
+
+def test_a_plan_that_leaves_a_district_as_it_was_costs_it_no_new_pieces(site, monkeypatch):
+    tie_and_cut(site, NUM_ARRAYS)
+    site.placements_at(60)
+    before = site.store.archive.districts.version(1)
+    monkeypatch.setattr("soundfix.districts.district.condense", None)
+    replan(site, NUM_ARRAYS)
+    site.placements_at(90)
+    after = site.store.archive.districts.version(1)
+    assert after.plan == before.plan + 1
+    assert [each.num_own for each in after.pieces] == [each.num_own for each in before.pieces] == [NUM_ARRAYS]

@@ -1,6 +1,7 @@
 """A plan as one district sees it. Unlike the plan, this does not grow with the site."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -36,20 +37,26 @@ class Assignment:
         """Return which of some arrays have their home here."""
         return np.asarray(np.isin(arrays, self.own) | (arrays >= self.owns_from))
 
+    def has_arrays_of(self, other: "Assignment") -> bool:
+        """Return whether it differs from another only in its plan."""
+        lists = ((self.own, other.own), (self.margin, other.margin), (self.compared, other.compared))
+        return self.owns_from == other.owns_from and all(np.array_equal(*pair) for pair in lists)
+
     def read(self, num_arrays: int) -> Ints:
         """Return, rising, the arrays that it reads among the roster's first so many."""
         listed = np.union1d(self.own, self.margin)
         return np.union1d(listed[listed < num_arrays], np.arange(self.owns_from, num_arrays))
 
 
-def assign(plan: Plan, number: int) -> list[Assignment]:
-    """Return each district's share of the plan with this number."""
+def assign(plan: Plan, number: int, districts: Sequence[int] | None = None) -> list[Assignment]:
+    """Return each district's share of the plan with this number, or only some districts'."""
+    districts = plan.districts if districts is None else districts
     compared = defaultdict[int, list[Ints]](lambda: [np.zeros(0, np.int64)])
     for district, margin in plan.margins.items():
         homes = plan.home_of(margin)
         for neighbour in np.setdiff1d(homes, NO_DISTRICT).tolist():
-            side = margin[homes == neighbour]
-            for each in (district, neighbour):
+            for each in {district, neighbour}.intersection(districts):
+                side = margin[homes == neighbour]
                 compared[each].append(side[in_drawn_order(side)[:_SAMPLES_A_SIDE]])
     return [
         Assignment(
@@ -60,7 +67,7 @@ def assign(plan: Plan, number: int) -> list[Assignment]:
             np.unique(np.concatenate(compared[district])),
             len(plan.home) if district == plan.default_home else UNNUMBERED,
         )
-        for district in plan.districts
+        for district in districts
     ]
 
 

@@ -64,6 +64,8 @@ class District:
         self._site_ties: Sequence[Tie] = ()
         self._test_sounds: Sequence[KnownSound] = ()
         self._has_new_ties = False
+        self._condensed_for: Assignment | None = None
+        """The assignment by which it made its newest version's pieces, if it did."""
         self.pace, self._signs = Pace(), Signs()
         self._list(int(version.arrays.max(initial=-1)) + 1)
         self.calibrator = SiteCalibrator(self.roster, self.version.calibration, options, workers, afresh)
@@ -175,7 +177,11 @@ class District:
     def _publish(self, calibration: Calibration, anew: bool) -> Version:
         last, arrays, index = self.version, self.shortlist.arrays, self.roster.arrays.index
         errors, pieces = last.shape_errors, last.pieces
-        if not self.assignment.is_whole_site and (anew or _maps_differ(last.calibration, calibration)):
+        # A new array anywhere makes a new plan, which leaves most districts as they were.
+        is_same = self._condensed_for is not None and self.assignment.has_arrays_of(self._condensed_for)
+        is_stale = (anew and not is_same) or self._has_new_ties or _maps_differ(last.calibration, calibration)
+        if not self.assignment.is_whole_site and is_stale:
+            self._condensed_for = self.assignment
             ties = [(index[tie.array], tie) for tie in self._ties if tie.array in index]
             errors, pieces = condense(calibration, arrays, self.assignment, ties)
         self._has_new_ties = False

@@ -76,7 +76,7 @@ class DistrictHost(Rounds):
 
     def _follow(self, plan: int, request: Calibrate) -> None:
         reader, number = self._archive.districts, self._prepare.district
-        (assignment,) = (each for each in assign(reader.plan(plan), plan) if each.district == number)
+        (assignment,) = assign(reader.plan(plan), plan, [number])
         last, seed = self._newest() if self._plan else reader.version(number) or Version(number), None
         named = np.concatenate([assignment.own, assignment.margin, last.arrays])
         if (named >= len(self._roster.arrays)).any():
@@ -86,19 +86,20 @@ class DistrictHost(Rounds):
         if seed or not self._plan:
             start = self._with_places_forgotten((seed or last).in_site_numbers())
             self._begin(self._roster, assignment, seed or last, start, self._prepare.exclude)
-        else:
-            self._recall(assignment.read(len(self._roster.arrays)), request)
+        unheard = np.setdiff1d(assignment.read(len(self._roster.arrays)), self._known_arrays())
         self._read_fixes(request)
         self._work.district.follow(assignment)
+        # It now has their ties, without which one report would not get them a place.
+        self._recall(unheard, request)
         self._plan, self._unsent = plan, True
 
     def _recall(self, arrays: Ints, request: Calibrate) -> None:
-        """Give the calibrator the recent reports of those of some arrays that it has never been given."""
+        """Give the calibrator the recent reports of some arrays that it has never been given."""
         work, withdrawals = self._work, self._prepare.exclude.withdrawals
-        if len(new := np.setdiff1d(arrays, self._known_arrays())):
+        if len(arrays):
             first_id = self._archive.first_id_since(request.now_s - Calibrator.MEMORY_S, work.next_id)
             slices = read_slices(
-                self._archive, self._roster, new, max(first_id, self._first_id()), work.next_id
+                self._archive, self._roster, arrays, max(first_id, self._first_id()), work.next_id
             )
             past = joined(np.zeros(0, REPORT), *(reports for reports, _ in slices))
             work.district.observe(
