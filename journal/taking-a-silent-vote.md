@@ -15,7 +15,7 @@ every replica has a place, all the others vote, none of them hears it, and all h
 and joins as a learner like any that has restarted. So it catches up before it votes, whatever its disk is.
 
 etcd's own list of members is the only record. The [earlier design](not-shipped/replacing-replicas.md) needed numbered changes and a file on each node, because spare nodes took the
-empty places. Here the set of replicas never changes, so a restart always asks the same machines.
+empty places. [Spares now do so](spares.md) with no other record.
 
 ## Why it is safe
 
@@ -90,7 +90,6 @@ At a load of 30 to 40 it missed the bounds on waits and on a restart's time, and
 
 ## Left
 
-- With two of five silent, no vote is taken, so a power cut needs the command.
+- With two of five silent and no spare, no vote is taken, so a power cut needs the command.
 - On five replicas with one place empty, another whose disk is unusable leaves three voters while it rejoins. Records are on two disks until it has.
 - The operator's `--without` and `--remove` take no lease, so that a stale choice can never block them. If a replica dies before a stale choice of another has been carried out, its vote is not taken.
-- No spare node takes the empty place.

@@ -1,6 +1,6 @@
 # Replacing replicas with no operator
 
-**Not shipped.** This work is not part of any release. Its code and tests are in commit ed1d72f2.
+**Not shipped.** This work is not part of any release. Its code and tests are in commit ed1d72f2. [A simpler design](../spares.md) shipped instead.
 
 ## The problem
 

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.origin import ETCD_FOLDER, Origin
 from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.membership import Majority
 from soundfix.cluster.quorum.standby import Standby
@@ -90,15 +90,20 @@ def test_of_all_the_nodes_that_claim_one_place_only_one_gets_a_vote(check, monke
     check(test, spares=3, **SOON)
 
 
-@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize("disk", ["empty", "old", "from when it stood by"])
 def test_a_substitute_whose_disk_is_lost_in_a_power_cut_gets_its_vote_back(check, disk):
     async def test(cluster):
+        if disk == "from when it stood by":
+            await cluster.kill("n4")
+            (cluster.folder("n4") / ETCD_FOLDER).mkdir()
+            await cluster.start("n4")
+            await until_standing_by(cluster, "n4")
         put_back = cluster.copy_disk("n4")
         await cluster.kill("n3")
         await until_members(cluster, "n1", "n2", "n4")
         acknowledged = await write(cluster, "n4", b"with n4")
         await cut_power(cluster)
-        put_back() if disk == "old" else shutil.rmtree(cluster.folder("n4"))
+        put_back() if disk != "empty" else shutil.rmtree(cluster.folder("n4"))
         await cluster.start("n1", "n2", "n4")
         await until_members(cluster, "n1", "n2", "n4")
         await assert_kept(cluster, acknowledged, ["n4", "n1"])
@@ -214,4 +219,40 @@ def test_a_replica_that_dies_in_a_power_cut_is_replaced_after_one_command(check)
         await until_members(cluster, "n1", "n2", "n5")
         await assert_kept(cluster, acknowledged, ["n5", "n1"])
 
+    check(test, spares=2, **SOON)
+
+
+def test_a_disk_that_is_lost_before_the_spare_has_joined_needs_one_command(check, monkeypatch):
+    async def test(cluster):
+        with monkeypatch.context() as slow:
+            slow.setattr(Standby, "_is_next", lambda *_: asyncio.sleep(0, False))
+            await cluster.kill("n3")
+            await until_members(cluster, "n1", "n2")
+            acknowledged = await write(cluster, "n1", b"on two voters")
+            await cut_power(cluster)
+        shutil.rmtree(cluster.folder("n2"))
+        await cluster.start("n1", "n2", "n4")
+        await until_waiting(cluster, "n1", "`soundfix recover --without n3`")
+        await go_on_without(cluster, "n3")
+        await until_members(cluster, "n1", "n2", "n4")
+        await assert_kept(cluster, acknowledged, ["n4", "n2", "n1"])
+
+    check(test, spares=1, **SOON)
+
+
+def test_a_spare_that_cannot_catch_up_leaves_the_place_to_another(check, monkeypatch):
+    reaches = EtcdMember.reaches
+
+    async def reaches_unless_n4(member, index):
+        return member._node.name != "n4" and await reaches(member, index)
+
+    async def test(cluster):
+        await cluster.kill("n3")
+        while not cluster.backings["n4"].progress().joining:
+            await asyncio.sleep(0.05)
+        await until_members(cluster, "n1", "n2", "n5")
+        await until_standing_by(cluster, "n4")
+
+    monkeypatch.setattr(EtcdMember, "reaches", reaches_unless_n4)
+    monkeypatch.setattr("soundfix.cluster.quorum.voter._SPARE_JOINS_S", 3.0)
     check(test, spares=2, **SOON)

@@ -23,7 +23,7 @@ from soundfix.cluster.quorum.rejoin import (
     needs_new_log,
     proved_outside,
 )
-from soundfix.cluster.quorum.succession import line_up_latest
+from soundfix.cluster.quorum.succession import Lineup, line_up_latest
 from soundfix.model.errors import InputError
 from soundfix.store.log.etcd_quorum import Member
 
@@ -46,7 +46,8 @@ async def go_on_without(
     the disks that are left may lack an acknowledged record.
     """
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
-        holdings, left = await _ask_replicas(settings, peers, lost)
+        lineup, left = await _ask_replicas(settings, peers, lost)
+        holdings, everyone = lineup.holdings, lineup.holdings | lineup.outsiders
         if len(left) < majority(len(holdings)):
             raise InputError(
                 "that leaves no majority: start empty nodes in their place, and use --from-archive"
@@ -56,7 +57,11 @@ async def go_on_without(
         if not accept_loss and may_lose(holdings):
             raise InputError(_why_lossy(holdings))
         try:
-            if None in holdings.values() and needs_new_log(holdings) and await _has_stopped(peers, left):
+            if (
+                not all(map(everyone.get, lost))
+                and needs_new_log(holdings)
+                and await _has_stopped(peers, left)
+            ):
                 await _begin_log(peers, settings.node(best_source(holdings)), holdings, trust_clock)
             for node in left:
                 await peers.tell_to_go_on(node, lost)
@@ -77,7 +82,8 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
         patience_s = peers.links.allow_s(settings.log.election_timeout_s)
 
         async def is_done() -> bool:
-            holdings, named = await _ask_replicas(settings, peers, lost)
+            lineup, named = await _ask_replicas(settings, peers, lost)
+            holdings = lineup.holdings
             left = [node for node in named if holdings[node.name]]
             for node in left:  # One that starts afresh for a new log has forgotten it.
                 await peers.tell_to_go_on(node, lost)
@@ -113,12 +119,12 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
 
 async def _ask_replicas(
     settings: Settings, peers: Peers, lost: Sequence[str]
-) -> tuple[dict[str, Holding | None], list[NodeSettings]]:
-    """Returns what the present replicas hold, and those of them that are not `lost`."""
+) -> tuple[Lineup, list[NodeSettings]]:
+    """Returns the present replicas, and those of them that are not `lost`."""
     gone, holdings = [settings.node(name) for name in lost], await peers.holdings(settings.nodes)
     origin = max((each.origin for each in holdings.values() if each and each.end), default=Origin())
-    holdings = line_up_latest(settings, origin, holdings).holdings
-    return holdings, [node for node in map(settings.node, holdings) if node not in gone]
+    lineup = line_up_latest(settings, origin, holdings)
+    return lineup, [node for node in map(settings.node, lineup.holdings) if node not in gone]
 
 
 async def _has_stopped(peers: Peers, left: Sequence[NodeSettings]) -> bool:

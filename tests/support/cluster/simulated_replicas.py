@@ -107,10 +107,11 @@ class Model:
                 step(name)
         return self.counts
 
-    def heals(self):
-        """Starts every node and mends the links. Returns whether all the places then get a running voter."""
-        self.up, self.cut = set(self.names), set()
-        for name in self.random.choices(self.names, k=60 * len(self.names)):
+    def heals(self, gone=()):
+        """Starts the other nodes and mends the links. Returns whether every place gets a running voter."""
+        self.up, self.cut = set(self.names) - {*gone}, set()
+        self.running &= self.up
+        for name in self.random.choices(sorted(self.up), k=60 * len(self.names)):
             self.write(name)
             self.start_member(name)
         voters = self.committed.voters

@@ -391,7 +391,8 @@ async def _running_nodes(settings: Settings) -> list[str]:
 
 
 def _replica(settings: Settings, name: str) -> NodeSettings:
-    if (node := settings.node(name)) not in settings.replicas and not (node.dir / ETCD_FOLDER).exists():
+    node = settings.node(name)
+    if node not in settings.replicas and not ((node.dir / ETCD_FOLDER).exists() or load_untried(node.dir)):
         raise InputError(
             f"{name} is no replica, and a log can begin only on one. To go on from its archive, run "
             f"`soundfix backup FILE --name {name} --incomplete`, and restore that file to a replica"

@@ -19,6 +19,7 @@ from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE, ETCD_FOLDER, SPARE_FILE
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Order, Peers, Progress, answering
+from soundfix.cluster.quorum.copied_folder import is_copy
 from soundfix.cluster.quorum.election_timer import ElectionTimer
 from soundfix.cluster.quorum.etcd_member import has_no_vote, raft_url
 from soundfix.cluster.quorum.fan_out import FanOut
@@ -239,6 +240,7 @@ class Replicated:
         if self._voter is None:
             folder, node = self._folder, self._node
             own = Holding(folder.origin, folder.archived, learner=has_no_vote(node), url=raft_url(node))
+            own = replace(own, copied=is_copy(node.dir / ETCD_FOLDER))
         else:
             own = await self._voter.holding()
         return replace(own, could_vote=self._standby.could_vote or own.has_member)
@@ -286,6 +288,8 @@ class Replicated:
                     await voter.run()
             _logger.info("standing by, since the replicas are %s", ", ".join(self._replicas.names))
             self._voter = None
+            if voter.has_timed_out:
+                self._standby.sit_out()
             await asyncio.sleep(_RETRY_S)
 
     async def time_links(self) -> None:

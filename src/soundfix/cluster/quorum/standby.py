@@ -27,6 +27,7 @@ _LOOK_EVERY_S = 1.0
 _RESTING_LOOK_EVERY_S = 30.0  # A lost majority wakes the node.
 # Of `take_vote_after_s`: a place that has been empty for so long is not that of a replica which restarts.
 _VACANT_SHARE = 0.05
+_SIT_OUT_S = 3600.0
 
 _logger = logging.getLogger(__name__)
 
@@ -50,11 +51,15 @@ class Standby:
         self._settings, self._progress = replicas.settings, progress
         self._vacancy: tuple[set[Place], set[str]] | None = None
         """While a place is empty: the places, and the nodes that claim one."""
-        self._vacant_since_s = 0.0
+        self._vacant_since_s = self._unfit_until_s = 0.0
         try:
             self.has_etcd = bool(find_etcd(self._settings.log))
         except InputError:
             self.has_etcd = False
+
+    def sit_out(self) -> None:
+        """Leave empty places to other nodes for a while."""
+        self.could_vote, self._unfit_until_s = False, time.monotonic() + _SIT_OUT_S
 
     async def until_needed(self, rest: Rest) -> None:
         """Return once this node should run a member."""
@@ -67,7 +72,8 @@ class Standby:
 
     async def _look(self) -> bool:
         replicas, name, patience_s = self._replicas, self._node.name, self._peers.links.patience_s
-        self.could_vote = self.has_etcd and await asyncio.to_thread(has_room_for_all, self._folder)
+        may_vote = self.has_etcd and time.monotonic() > self._unfit_until_s
+        self.could_vote = may_vote and await asyncio.to_thread(has_room_for_all, self._folder)
         live = await find_majority(replicas.members[:1], patience_s)
         if (live := live or await replicas.find_majority()) is None:
             self.is_chosen, self._vacancy = False, None

@@ -104,7 +104,8 @@ def line_up(settings: Settings, origin: Origin, holdings: Mapping[str, Holding |
         return replace(each, learner=False) if each.url in newest.voters and newest.members else each
 
     is_contradicted = bool(
-        newest and any(each.learner and each.url in newest.voters for each in answers.values())
+        newest
+        and any(each.learner and not each.copied and each.url in newest.voters for each in answers.values())
     )
     return Lineup(origin, {name: holding_of(name) for name in names}, outsiders, newest, is_contradicted)
 

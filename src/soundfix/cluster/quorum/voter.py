@@ -63,6 +63,8 @@ _MEMBER_BYTES = 160_000_000
 _QUIET_WAIT_S = 5.0
 _CHECK_EVERY_S = 1.0
 _RESTING_CHECK_EVERY_S = 30.0  # A member in use that fails wakes the node.
+# A spare that others cannot reach must not keep the place from them. The longest log takes this at 30 Mbit/s.
+_SPARE_JOINS_S = 300.0
 _CATCHING_UP = "catching up with the other replicas"
 _CHECK_PORT = "If this lasts, check that they can reach its `etcd_peer_port`"
 _ISOLATED = "its etcd member is paused, or cut off from a majority"
@@ -103,6 +105,9 @@ class Voter:
         """Unless it `claims` an empty place, it runs only in one that is its own."""
         self._claims = claims
         self.joining = False
+        self.has_timed_out = False
+        """Whether it is a spare that could not catch up as a learner."""
+        self._added_s = 0.0
         # The voters that the settings do not list as replicas, as last seen.
         self.unlisted: list[str] = []
         # None while it votes.
@@ -276,6 +281,7 @@ class Voter:
         if node.name not in owners(settings, (place for place in places if not place.learner)):
             self._folder.keep_log_end()
             await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
+            await asyncio.to_thread(note_current, self._folder.path / ETCD_FOLDER)
         elif node.replica:
             return
         raise StoodDown
@@ -309,7 +315,7 @@ class Voter:
         if shutil.disk_usage(self._node.dir).free < _MEMBER_BYTES:
             return Wait(f"the disk is full; etcd needs {_MEMBER_BYTES // 10**6} MB")
         self._member.note_address()
-        self.joining = True
+        self.joining, self._added_s = True, time.monotonic()
         try:
             await live.add_learner(raft_url(self._node))
             urls = {
@@ -429,6 +435,11 @@ class Voter:
                 raise _Removed
             # etcd's own test is nine tenths of the leader's index, which can pass with minutes missing.
             if not await self._member.reaches(await live.committed()):
+                is_late = not self._node.replica and time.monotonic() > self._added_s + _SPARE_JOINS_S
+                if is_late and await self._peers.etcd.vacate(live, places, place) == place:
+                    _logger.warning("this node could not catch up as a replica. %s", _CHECK_PORT)
+                    self._claims, self.has_timed_out = False, True
+                    raise _Removed
                 return False
             await asyncio.to_thread(self._member.sync_folders)
             # The mark says that no majority has counted on this member, so none may until the mark is gone.
