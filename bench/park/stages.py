@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from prometheus_client.parser import text_string_to_metric_families
 
-STAGES = ("batching", "ack", "locate", "commit", "delivery", "archive", "pause")
+STAGES = ("batching", "ack", "append", "locate", "commit", "delivery", "archive", "pause")
 
 
 def summarise(before, after):

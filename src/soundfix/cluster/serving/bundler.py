@@ -59,6 +59,8 @@ class Bundler:
     """Appends. Whether a record landed is learnt from following the log, and not from here."""
 
     def __init__(self, log: Log, gap_bounds_s: tuple[float, float], num_nodes: int = 1) -> None:
+        self.on_append: Callable[[float], None] = lambda _: None
+        """Is told how long each entry took."""
         self._log = log
         self._num_nodes = num_nodes
         self._next_turn_s = -math.inf
@@ -124,5 +126,6 @@ class Bundler:
                     on_failure(error)
             return
         self._appends_s.append(time.monotonic() - began_s)
+        self.on_append(self._appends_s[-1])
         shortest_s, longest_s = self._gap_bounds_s
         self._gap_s = min(max(_APPENDS_PER_GAP * statistics.median(self._appends_s), shortest_s), longest_s)

@@ -59,6 +59,7 @@ class Metrics:
         ProcessCollector(registry=self.registry)
         self.batching = self._wait("batching", "A request's wait for its turn in the log")
         self.ack = self._wait("ack", "From a request's reports being read to their being durable")
+        self.append = self._wait("append", "From an entry's leaving this node to its being durable")
         self.locate = self._wait("locate", "From reports reaching a holder's core to the lines they cause")
         self.commit = self._wait("commit", "From the core's lines to their being durable")
         self.delivery = self._wait("delivery", "From a line's `published` to this node's streams")

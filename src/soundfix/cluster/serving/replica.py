@@ -80,7 +80,7 @@ class Replica:
         self.round_trip_s = 0.0
         """How long a write has lately taken, as the node's beats find."""
         self._name = name
-        self._bundler = bundler
+        self._bundler, bundler.on_append = bundler, metrics.append.observe
         self._relay = relay
         self._distrust_s = self._applied_s = -math.inf
         self._first_copies_s: dict[int, float] = {}
