@@ -72,6 +72,19 @@ def test_a_starting_sites_first_margins_cover_most_borders_and_do_not_grow(park)
     assert last["read_over_own"] < 1.1 * first["read_over_own"]
 
 
+def test_dear_screens_leave_a_starting_site_to_its_districts(park, monkeypatch):
+    def noting(searches):
+        screened_s.add(park.reports["received_s"][searches[0].stop_id - 1])
+        return park.run_searches(searches)
+
+    screened_s = set()
+    monkeypatch.setattr(screening, "_STREAM_S", 10 * screening._STREAM_S)
+    cut_s = min(
+        now_s for now_s, plan in plans_of(park, 220, run_searches=noting).items() if now_s and plan.margins
+    )
+    assert max(screened_s) <= cut_s < 120
+
+
 def test_compiling_ahead_covers_the_kernels_of_a_screen():
     script = "from soundfix.districts.cutting import graph, partners, warm; warm.warm_up_planner()"
     script += "; assert graph._grow_clusters.signatures and partners._keep_best.signatures"

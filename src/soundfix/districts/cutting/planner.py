@@ -42,6 +42,9 @@ _FIRST_HOUSED_SHARE = 2 / 3  # A first cut of fewer arrays gives ragged district
 # One screen misses a quarter of the borders between gateways, and the next finds half of those. Districts
 # wait longer than that for their quiet ground in any case.
 _FIRST_SCREENS = 2
+# A screen of a large site costs a fifth of all its first maps. So once nearly every array has a home, the
+# next waits for so many times as long as the last took.
+_STARTING_REST_RATIO, _FEW_LOST_SHARE = 12.0, 0.02
 _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
@@ -68,6 +71,8 @@ class SitePlanner:
         self._last_number = 0
         self._due_s = -math.inf
         self._recut_s = math.inf
+        self._rests_until_s = -math.inf
+        """Until then a starting site's districts have the machines, and it is not screened."""
 
     @property
     def _is_small(self) -> bool:
@@ -103,6 +108,7 @@ class SitePlanner:
             new, work_s = self._next_plan(now_s, plan, site)
         new = self._without_district_zero(new)
         delay_s = work_s * (_UNSHARED_SHARE + min(1.0, _ARRAYS_A_FREE_CORE / max(self._num_arrays, 1)))
+        self._rests_until_s = max(self._rests_until_s, now_s + _STARTING_REST_RATIO * delay_s)
         self._due_s = now_s + max(delay_s, _LOOK_EVERY_S if new.margins else _LOOK_UNCUT_EVERY_S)
         return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
 
@@ -146,7 +152,9 @@ class SitePlanner:
             self._pool.forget_edges_among(settled)
         homeless, placed = plan.homes(count) == NO_DISTRICT, in_use & are_known(mapped_m)
         points_m = self._with_ties(now_s, mapped_m, placed, homeless, site.absent)
-        work_s = self._pool.screen_if_due(now_s, settled, was_placed, homeless & ~are_known(points_m), hints)
+        lost, work_s = homeless & ~are_known(points_m), 0.0
+        if not (is_starting and now_s < self._rests_until_s and lost.mean() < _FEW_LOST_SHARE):
+            work_s = self._pool.screen_if_due(now_s, settled, was_placed, lost, hints)
         if (carried := self._have_changed_gateway(hints, in_use, points_m)).any():
             points_m[carried], plan = (
                 np.nan,

@@ -42,7 +42,9 @@ class Precedence:
         own = self._standings.setdefault(district, _Standing())
         own.began_s = now_s
         needier = (each for each in self._standings.values() if each.lack > _NEEDIER_RATIO * own.lack)
-        return sum(each.is_pressing(now_s) for each in needier) >= self._room
+        # The others would all grow at once, and leave even one needier district a fraction of a processor.
+        num_pressing = sum(each.is_pressing(now_s) for each in needier)
+        return num_pressing >= self._room or (num_pressing > 0 and len(self._standings) > 2 * self._room)
 
     def end(self, district: int, now_s: float, cpu_s: float, mapped_share: float) -> None:
         """Note that it has ended, and which share of the district's own arrays can now be used."""
