@@ -132,6 +132,20 @@ groups:
         annotations:
           summary: "Alerts are not reaching {{ $labels.name }}. The leader's log says why."
 
+      - alert: SoundfixBackupFailing
+        expr: max(soundfix_backup_failing) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Scheduled backups keep failing. `soundfix status` says why.
+
+      - alert: SoundfixBackupOverdue
+        expr: max(soundfix_backup_overdue) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The scheduled backup is overdue. If none has failed, the link to the store is too slow.
+
       - alert: SoundfixBatteriesLow
         expr: max(soundfix_low_batteries) > 0
         for: 15m

@@ -1,17 +1,22 @@
 """`soundfix backup`: a site's whole history in one file."""
 
+import secrets
+import tempfile
 from pathlib import Path
+from typing import Any
 
 import click
 
-from soundfix.cli.options import LocalPath
+from soundfix.cli.places import PathOrBucket, bucket_options, open_bucket
 from soundfix.cluster.backup.backups import back_up, held_by
+from soundfix.cluster.backup.stored import store_backup
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
+from soundfix.model.errors import InputError
 from soundfix.store.recovery.archive_files import count_reports
 
 
 @click.command()
-@click.argument("file", type=LocalPath(dir_okay=False))
+@click.argument("file", type=PathOrBucket(dir_okay=False))
 @click.option(
     "--dir",
     "site_dir",
@@ -27,12 +32,25 @@ from soundfix.store.recovery.archive_files import count_reports
     metavar="BACKUP",
     help="Leave out the history that this earlier backup has. A restore then needs both.",
 )
-def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool, since: Path | None) -> None:
+@bucket_options
+def backup(
+    file: Path | str, site_dir: Path, name: str | None, incomplete: bool, since: Path | None, **store: Any
+) -> None:
     """Copy a site's reports, locations, calibrations, ties, marks, token hashes and settings to FILE.
 
     The site may be running. Keep FILE private: it shows where the arrays are, and has the secrets
-    for the rangers' tools and the brokers.
+    for the rangers' tools and the brokers. FILE may be s3://BUCKET/PREFIX, which is sent only what it lacks.
     """
+    if isinstance(file, str):
+        if incomplete or since:
+            raise InputError("--incomplete and --since are only for a path on this machine")
+        bucket = open_bucket(file, site_dir, **store)
+        with tempfile.TemporaryDirectory(prefix="soundfix-") as scratch:
+            key = store_backup(
+                bucket, site_dir, name, staged := Path(scratch, "backup"), secrets.token_hex(4)
+            )
+            click.echo(f"Wrote {bucket.url}/{key}: {count_reports(staged)} reports.")
+        return
     held = held_by(since, file) if since else {}
     state, lost = back_up(site_dir, name, file, incomplete, held)
     click.echo(f"Wrote {file}: {count_reports(file)} reports, {state.num_lines} lines, epoch {state.epoch}.")

@@ -13,9 +13,10 @@ from soundfix.cli import options
 from soundfix.cli.logs import log_to_stderr
 from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.files.carried import check_added
-from soundfix.cluster.files.settings import load_settings
+from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.node import run_node
 from soundfix.cluster.tasks import run_until_signalled
+from soundfix.model.errors import InputError
 from soundfix.web.filters import warm_up_filters
 from soundfix.web.node_apps import WebApps
 
@@ -47,6 +48,8 @@ def node(
     """
     settings = load_settings(path)
     check_added(path)
+    if settings.backups and path.name != SETTINGS_FILE:
+        raise InputError(f"settings that have [backups] must be in a file named {SETTINGS_FILE}")
     own = settings.node(name)
     settings = replace(
         settings,
@@ -61,6 +64,6 @@ def node(
     # Each feed client holds a socket, and the usual soft limit is 1,024.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    apps = WebApps(settings, own, urls)
+    apps = WebApps(settings, own, path.absolute().parent, urls)
     inherited = None if port_fd is None else socket.socket(fileno=port_fd)
     run_until_signalled(run_node(settings, replace(own, port=port or own.port), apps, inherited))

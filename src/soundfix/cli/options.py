@@ -1,12 +1,12 @@
 """Options that several commands share."""
 
-import re
 import ssl
 from pathlib import Path
 from typing import Any
 
 import click
 
+from soundfix.cluster.files.settings import NOT_A_PATH
 from soundfix.cluster.files.tls import client_context
 from soundfix.model.errors import InputError
 
@@ -19,8 +19,7 @@ class LocalPath(click.Path):
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
         text = str(value)
-        # A colon between digits is that of a time of day.
-        if re.match(r"[\w+.@-]+(?:(?<!\d):|:(?!\d))", text):
+        if NOT_A_PATH.match(text):
             self.fail(f"{text} is not a path on this machine. If it is, write ./{text}", param, ctx)
         if text == "-" and not self.allow_dash:
             self.fail("this cannot be written to standard output, so give a path", param, ctx)

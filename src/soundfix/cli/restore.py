@@ -1,5 +1,6 @@
 """`soundfix restore`: a site from a backup, on one node or many."""
 
+import shutil
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
@@ -8,11 +9,14 @@ from typing import Any
 import click
 
 from soundfix.cli.options import LocalPath
+from soundfix.cli.places import PathOrBucket, bucket_options, open_bucket
 from soundfix.cli.remote import print_table
 from soundfix.cli.token import id_of
 from soundfix.cluster.backup import restoring
 from soundfix.cluster.backup.later_changes import LaterChanges
-from soundfix.cluster.files.carried import RESTORED_FOLDER
+from soundfix.cluster.backup.places import Folder
+from soundfix.cluster.backup.stored import MANIFEST, fetch_backup
+from soundfix.cluster.files.carried import CREDENTIALS_FILE, RESTORED_FOLDER
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.formats.times import format_time, parse_time
@@ -22,7 +26,7 @@ from soundfix.store.ledger.settings import Token
 
 
 @click.command()
-@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("file", type=PathOrBucket(exists=True))
 @click.option(
     "--dir",
     "site_dir",
@@ -72,8 +76,9 @@ from soundfix.store.ledger.settings import Token
 @click.option(
     "--trust-clock", is_flag=True, help="Go on though the history is over an hour ahead of the clock."
 )
+@bucket_options
 def restore(
-    file: Path,
+    file: Path | str,
     site_dir: Path,
     real: bool,
     trial: bool,
@@ -81,9 +86,14 @@ def restore(
     replace: bool,
     keep_tokens: bool,
     trust_clock: bool,
+    credentials: Path | None,
+    endpoint: str | None,
+    region: str | None,
     **changes: Any,
 ) -> None:
     """Make the backup in FILE a site's history. Stop every node first, and start them all afterwards.
+
+    FILE may be where scheduled backups go, as a folder or as s3://BUCKET/PREFIX, or one backup there.
 
     Give --real or --trial. The site may have any number of nodes, whatever the backup's had. Epochs,
     revisions and cursors jump past any that clients may have seen. A new site gets the backup's settings.
@@ -101,10 +111,19 @@ def restore(
             "  --trial  A trial. It does neither, and its changes enter no later restore of the real site."
         )
     purpose: restoring.Purpose = "real" if real else "trial"
-    try:
-        restored = restoring.restore(
-            file, site_dir, purpose, _later_changes(**changes), name, replace, keep_tokens, trust_clock
+    later, fetched = _later_changes(**changes), None
+    one = MANIFEST.fullmatch(str(file))
+    if isinstance(file, str) or one or file.is_dir():
+        where, key = (one[1], one[0].removeprefix(one[1])) if one else (str(file), None)
+        place = (
+            open_bucket(where, site_dir, credentials, endpoint, region)
+            if isinstance(file, str)
+            else Folder(Path(where))
         )
+        address, file = fetch_backup(place, key, fetched := restoring.fetching_folder(site_dir, name))
+        click.echo(f"Fetched {address}. It stays in {fetched} until it is restored.")
+    try:
+        restored = restoring.restore(file, site_dir, purpose, later, name, replace, keep_tokens, trust_clock)
     except restoring.ChangesUnknown as error:
         raise InputError(
             f"no archive on this machine shows what admins took away after {error}, so nothing was changed. "
@@ -115,6 +134,8 @@ def restore(
             "If the evidence key was replaced since, replace it again once the site runs. "
             "Then add --no-other-changes. What another replica's disk has is taken when the nodes start"
         ) from None
+    if fetched:
+        shutil.rmtree(fetched, ignore_errors=True)
     click.echo(f"Restored {restored.num_reports} reports and {restored.state.num_lines} lines.\n")
     if (state := restored.state).num_lost_reports or state.num_lost_lines:
         click.echo(
@@ -176,6 +197,10 @@ def _tell_of_settings(site_dir: Path, restored: restoring.Restored, is_trial: bo
         names[connector] = [each.name for each in getattr(settings, connector)]
         for missing in (name for name in saved if name not in names[connector]):
             click.echo(f"The backup has {connector} `{missing}`, but the site's own settings no longer do.")
+    if carried and "credentials_file" in carried.table.get("backups", ()):
+        key_file = settings.backups.credentials_file if settings and settings.backups else None
+        if not (key_file := key_file or site_dir / CREDENTIALS_FILE).exists():
+            click.echo(f"No backup has the store's key. Scheduled backups FAIL until it is in {key_file}.")
     if carried and carried.https and not (settings and settings.http.certificate):
         click.echo(
             "The backup's site used HTTPS, and this one DOES NOT: set `http.certificate` and `http.key`."

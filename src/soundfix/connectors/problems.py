@@ -10,6 +10,7 @@ import numpy as np
 from soundfix.cluster.files.settings import Topic
 from soundfix.cluster.service import Service
 from soundfix.connectors.alert import box_round
+from soundfix.connectors.backup_schedule import progress_of
 from soundfix.connectors.device_faults import site_device_faults
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.mqtt_breaks import Cause, needless_qos_0, recent_losses
@@ -204,7 +205,9 @@ def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
             yield Sign(f"{key}/{node.name}", text)
     backup_s = max((each.backup_s for each in findings.values()), default=0.0)
     watched_s = min((each.since_s for each in findings.values()), default=service.now_s())
-    if backup_days and service.now_s() - (backup_s or watched_s) > backup_days * _DAY_S:
+    if progress := progress_of(service):
+        yield from (Sign(key, text) for key, text in progress.problems(service.now_s()).items())
+    elif backup_days and service.now_s() - (backup_s or watched_s) > backup_days * _DAY_S:
         newest = (
             f"The newest backup is of {format_time(backup_s)}" if backup_s else "No backup has been taken"
         )

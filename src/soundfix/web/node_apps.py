@@ -7,7 +7,8 @@ out of date, so each token is judged again before its uplinks are stored.
 import contextlib
 import sqlite3
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -16,7 +17,9 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.service import Service
+from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.assembly import Radios
+from soundfix.connectors.backup_schedule import BackupSchedule
 from soundfix.connectors.mqtt import Place
 from soundfix.connectors.node_checks import NodeChecks
 from soundfix.connectors.uplink_copies import exchange_uplinks
@@ -32,13 +35,16 @@ from soundfix.web.calls import TOKEN, Call, bearer
 class WebApps:
     """A node's `Apps`. Raises `InputError` if a broker's files are wrong."""
 
-    def __init__(self, settings: Settings, node: NodeSettings, urls: Sequence[str] = ()) -> None:
+    def __init__(
+        self, settings: Settings, node: NodeSettings, site_dir: Path, urls: Sequence[str] = ()
+    ) -> None:
         """`urls` are those of all the nodes, if they are not as the settings give them."""
         self._urls = urls or [settings.http.url(each.host, each.port) for each in settings.nodes]
         self._settings, self._archive = settings, node.dir / ARCHIVE_FILE
         place = Place.among(node.name, (each.name for each in settings.nodes), len(settings.replicas))
         self._radios = Radios(node.name, node.dir, settings.mqtt, place)
         self._checks = NodeChecks(settings, node, self._radios.silent_brokers)
+        self._node, self._site_dir = node, site_dir
         self._archived: Mapping[str, Setting] = {}
 
     def running(self) -> contextlib.AbstractAsyncContextManager[None]:
@@ -49,7 +55,7 @@ class WebApps:
 
     def app(self, service: Service) -> web.Application:
         settings = self._settings
-        return create_app(
+        app = create_app(
             service,
             self._radios,
             settings.http.basemap,
@@ -59,6 +65,14 @@ class WebApps:
             self._checks,
             settings.http.tiles,
         )
+        schedule = BackupSchedule(service, settings, self._node, self._site_dir)
+
+        async def keep_backing_up(_: web.Application) -> AsyncIterator[None]:
+            async with running(keep_running(schedule.run)):
+                yield
+
+        app.cleanup_ctx.append(keep_backing_up)
+        return app
 
     def waiting_app(self, first_tokens: Mapping[str, Role], not_ready: Handler) -> web.Application:
         with (

@@ -61,22 +61,23 @@ def back_up(
     destination: Path,
     incomplete: bool = False,
     held: Mapping[str, Path] = {},
+    with_segments: bool = True,
 ) -> tuple[State, Lost | None]:
     """Copy the named node's archive, or the furthest here, with the settings. The site may be running.
 
     With `incomplete`, it is copied even if the site may have acknowledged more, and so is what can be
     read of a damaged archive. What was lost of that is returned too. The segments that are `held_by`
-    earlier backups are left out.
+    earlier backups are left out. A copy without any segments is only the start of a backup.
     """
     destination.parent.mkdir(parents=True, exist_ok=True)
     with exclusive(destination.with_name(f".{destination.name}.lock")):
         if destination.exists():
             raise InputError(f"{destination} exists already: a backup never replaces a file")
-        return _back_up(site_dir, name, destination, incomplete, held)
+        return _back_up(site_dir, name, destination, incomplete, held if with_segments else None)
 
 
 def _back_up(
-    site_dir: Path, name: str | None, destination: Path, incomplete: bool, held: Mapping[str, Path]
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool, held: Mapping[str, Path] | None
 ) -> tuple[State, Lost | None]:
     settings = settings_in(site_dir)
     folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
@@ -91,7 +92,7 @@ def _back_up(
         wanted = [each for each in ([named] if named else folders) if (each / ARCHIVE_FILE).exists()]
         if not wanted:
             raise InputError(f"{name or 'no node'} of {site_dir} has {'no' if name else 'an'} archive here")
-        wanted = [each for each in wanted if not _lacks_segments(each, held)] or wanted
+        wanted = [each for each in wanted if not _lacks_segments(each, held or {})] or wanted
         rest: Sequence[Entry] = ()
         if running := [each for each in wanted if not any(map(each.samefile, stopped))]:
             locks.close()
@@ -126,7 +127,7 @@ def _back_up(
                 segments_of=folder / ARCHIVE_FILE,
             )
             with contextlib.suppress(OSError):  # The folder may be on a disk that can only be read.
-                if not doubt:
+                if not doubt and held is not None:
                     (folder / BACKUP_MARK_FILE).touch(0o600)
             return read_state(destination), None
         except ArchiveDamaged as error:

@@ -172,6 +172,12 @@ class _StoppedSite:
                 (folder / UNTRIED_FILE).unlink(missing_ok=True)
 
 
+def fetching_folder(site_dir: Path, name: str | None) -> Path:
+    """Return where to put a stored backup, on the disk that it will be restored to."""
+    settings = settings_in(site_dir)
+    return (_replica_here(settings, name).dir if settings else site_dir) / "fetched-backup"
+
+
 def restore(
     backup: Path,
     site_dir: Path,

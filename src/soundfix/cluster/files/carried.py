@@ -36,6 +36,9 @@ _EARLIER_FILE = SETTINGS_FILE + ".before-restore"
 _ADDED_FILE = f"{RESTORED_FOLDER}/added.toml"
 _WRITTEN = "# Written by `soundfix restore`."
 _CONNECTORS = ("alerts", "mqtt")
+_BACKUPS = "backups"
+CREDENTIALS_FILE = f"{RESTORED_FOLDER}/{_BACKUPS}.credentials_file"
+"""It is named, but never carried: a backup must not give the means to delete all the others."""
 
 _logger = logging.getLogger(__name__)
 
@@ -59,8 +62,9 @@ class Carried(msgspec.Struct):
         return [each["name"] for each in self.table.get(connector, ())]
 
     def for_trial(self) -> "Carried":
-        """Return them without the brokers and the tools, which are the real site's."""
-        return replace(self, table={key: each for key, each in self.table.items() if key not in _CONNECTORS})
+        """Return them without the brokers, the tools and the backups, which are the real site's."""
+        real = (*_CONNECTORS, _BACKUPS)
+        return replace(self, table={key: each for key, each in self.table.items() if key not in real})
 
 
 class PutBack(NamedTuple):
@@ -78,6 +82,7 @@ def named_files(settings: Settings) -> dict[str, Path]:
     """Return the files that the settings name, each by its path in a backup."""
     sections: dict[str, msgspec.Struct] = {"http": settings.http, "site": settings.site}
     sections |= {f"{name}.{each.name}": each for name in _CONNECTORS for each in getattr(settings, name)}
+    sections |= {_BACKUPS: settings.backups} if settings.backups else {}
     return {
         _carried_path(label, key): path
         for label, section in sections.items()
@@ -102,7 +107,8 @@ def collect(site_dir: Path) -> Carried:
     named = named_files(settings)
     for name, path in named.items():
         try:
-            carried.files[name] = path.read_bytes()
+            if name != CREDENTIALS_FILE:
+                carried.files[name] = path.read_bytes()
         except OSError as error:
             # The history matters more, so the backup goes on.
             _logger.warning("the backup lacks %s: %s", path, error.strerror)
@@ -117,6 +123,8 @@ def collect(site_dir: Path) -> Carried:
         "calibration": written.get("calibration", {}),
         "parts": written.get("parts", {}),
     }
+    if settings.backups:
+        carried.table[_BACKUPS] = carry(_BACKUPS, written[_BACKUPS])
     for connector in _CONNECTORS:
         carried.table[connector] = [
             carry(f"{connector}.{each['name']}", each) for each in written.get(connector, ())
@@ -148,6 +156,7 @@ def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
     ):
         added = _add_to_file(site_dir, carried, is_copy=not has_authority_key(load_settings(path).keys))
     lacking = {name: file for name, file in named_files(load_settings(path)).items() if not file.exists()}
+    lacking.pop(CREDENTIALS_FILE, None)  # A node starts without it.
     for name, file in lacking.items():
         if carried and name in carried.files:
             # The history matters more, and the command says what is still missing.
@@ -252,7 +261,7 @@ def _add_missing(
             for each in content:
                 if each["name"] not in known and add(section, [*table.get(section, ()), each]):
                     yield f"{section} `{each['name']}`"
-        elif not isinstance(content, dict):
+        elif section == _BACKUPS or not isinstance(content, dict):
             if section not in table and add(section, content):
                 yield f"`{section}`"
         else:

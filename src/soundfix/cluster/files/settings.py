@@ -24,6 +24,9 @@ SETTINGS_FILE = "soundfix.toml"
 WAITING_FILE = "restored/settings.msgpack"
 """What a restore has brought to a folder that has no nodes yet."""
 LOOPBACK = "127.0.0.1"
+S3 = "s3://"
+NOT_A_PATH = re.compile(r"[\w+.@-]+(?:(?<!\d):|:(?!\d))")
+"""The start of an address. A colon between digits is that of a time of day."""
 HTTPS_FILES = ("https.pem", "https.key")
 """Where a new site keeps the certificate and the key that it is given."""
 
@@ -230,6 +233,26 @@ class SiteSettings(Section, frozen=True):
     """A monitor's, which is called every minute while the site takes reports."""
 
 
+class BackupSettings(Section, frozen=True, kw_only=True):
+    to: Annotated[str, Meta(min_length=1)]
+    """A folder, or `s3://BUCKET/PREFIX`."""
+    every_hours: Annotated[float, Meta(gt=0, le=8784)] = 24.0
+    keep: Annotated[int, Meta(ge=1, le=1000)] = 14
+    endpoint: Url | None = None
+    region: Annotated[str, Meta(pattern=r"^[A-Za-z0-9-]+\Z")] = "us-east-1"
+    credentials_file: Path | None = None
+    max_mbit_s: Annotated[float, Meta(ge=0.01)] | None = None
+
+    def __post_init__(self) -> None:
+        if not NOT_A_PATH.match(self.to):
+            if self.endpoint or self.credentials_file or self.max_mbit_s:
+                raise ValueError(f"`endpoint`, `credentials_file` and `max_mbit_s` are only for {S3}")
+        elif not re.fullmatch(S3 + r"[\w.-]+(/[^/]+)*/?", self.to):
+            raise ValueError(f"backups go to a folder, or to {S3}BUCKET/PREFIX")
+        elif self.credentials_file is None:
+            raise ValueError(f"{S3} needs `credentials_file`")
+
+
 class Settings(Section, frozen=True, kw_only=True):
     nodes: Annotated[list[NodeSettings], Meta(min_length=1)]
     keys: Path = Path("keys")
@@ -238,6 +261,7 @@ class Settings(Section, frozen=True, kw_only=True):
     calibration: CalibrationSettings = field(default_factory=CalibrationSettings)
     parts: PartsSettings = field(default_factory=PartsSettings)
     site: SiteSettings = field(default_factory=SiteSettings)
+    backups: BackupSettings | None = None
     mqtt: tuple[MqttSettings, ...] = ()
     alerts: tuple[AlertSettings, ...] = ()
 
@@ -363,6 +387,14 @@ listen = {_toml(http.listen)}
 # backup_days = 7
 # Called every minute while the site takes reports, so that a monitor can tell you when it is down.
 # ping_url = "https://hc-ping.com/your-uuid"
+
+# Backups that the site stores by itself. There are none until this is added: see docs/storage.md.
+# [backups]
+# to = "s3://bucket/soundfix"  # or a folder
+# endpoint = "https://s3.example.org"
+# credentials_file = "s3.key"  # ID:SECRET
+# every_hours = 24
+# keep = 14
 
 # A LoRaWAN server's MQTT broker, to take uplinks from. There is none until one is added: see docs/radios.md.
 # [[mqtt]]

@@ -80,23 +80,23 @@ def export_archive(
     *,
     enclosure: object = None,
     rest: Sequence[Entry] = (),
-    held: Mapping[str, Path] = {},
+    held: Mapping[str, Path] | None = {},
     segments_of: Path | None = None,
 ) -> None:
     """Write a checked backup of the archive at one moment, as one file. The node may be running.
 
     `rest` is the end of its log. An enclosure goes with the copy, for `read_enclosure`, and is no part of an
-    archive restored from it. The segments that are `held` by earlier backups are left out.
+    archive restored from it. The segments that are `held` by earlier backups are left out, or with None all.
     """
     segments_of = segments_of or path
     with keeping_segments(segments_of), _copying(path, copy_path, rest, segments_of) as draft:
         with contextlib.closing(Archive(draft, 0, segments_of)) as archive:
             archive.select("CREATE TABLE backup (base)")
-            for base in dict.fromkeys(held.values()):
+            for base in dict.fromkeys(held.values()) if held else ():
                 archive.select("INSERT INTO backup VALUES (?)", str(base))
             if enclosure is not None:
                 archive.select("CREATE TABLE enclosure AS SELECT ? AS block", seal(enclosure))
-            if names := sorted(catalogue_of(archive.blocks).keys() - held.keys()):
+            if names := [] if held is None else sorted(catalogue_of(archive.blocks).keys() - held.keys()):
                 with zipfile.ZipFile(draft, "a") as carrier:
                     for name in names:
                         with carrier.open(name, "w", force_zip64=True) as file:

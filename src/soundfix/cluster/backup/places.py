@@ -1,0 +1,146 @@
+"""Where stored backups lie: a folder, or part of an S3 bucket. An object appears whole or not at all.
+
+Every call blocks. A failure is an `OSError` or an `InputError`, whose words never hold a credential.
+"""
+
+import base64
+import contextlib
+import hashlib
+import re
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from soundfix.cluster.files.settings import S3, BackupSettings
+from soundfix.model.errors import InputError
+from soundfix.store.disk import replacing
+from soundfix.store.segments.files import make_folder
+
+_TIMEOUT_S = 60.0  # without progress
+_PACED_BYTES = 8192
+
+
+class Listed(NamedTuple):
+    """An object, as a listing shows it."""
+
+    size: int
+    written_s: float
+    """By the place's own clock."""
+    version: str
+    """It changes when the content does."""
+
+
+class Folder:
+    """It is never made, since a disk that is not mounted would otherwise seem to take backups."""
+
+    def __init__(self, path: Path) -> None:
+        if not path.is_dir():
+            raise InputError(f"there is no folder {path}")
+        self.url, self._path = str(path), path
+
+    def list(self, prefix: str) -> dict[str, Listed]:
+        """Return all the objects below a prefix that is empty, or ends with a slash."""
+        found = {}
+        for path in (self._path / prefix).rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if path.is_file():
+                    stat, key = path.stat(), str(path.relative_to(self._path))
+                    found[key] = Listed(stat.st_size, stat.st_mtime, str(stat.st_mtime_ns))
+        return found
+
+    def get(self, key: str) -> bytes:
+        return (self._path / key).read_bytes()
+
+    def put(self, key: str, data: bytes) -> None:
+        for folder in reversed(Path(key).parents[:-1]):
+            make_folder(self._path / folder)
+        with replacing(self._path / key) as file:
+            file.write(data)
+
+    def delete(self, key: str) -> None:
+        (self._path / key).unlink(missing_ok=True)
+
+
+class Bucket:
+    """Has the calls of `Folder`. It uses only the key that it is given, and looks for no other."""
+
+    def __init__(self, settings: BackupSettings) -> None:
+        import boto3
+        from botocore.config import Config
+
+        self.url, self._max_mbit_s = settings.to.rstrip("/"), settings.max_mbit_s
+        self._bucket, _, self._root = f"{self.url}/".removeprefix(S3).partition("/")
+        key_id, secret = _read_credentials(settings.credentials_file)
+        config = Config(
+            connect_timeout=_TIMEOUT_S,
+            read_timeout=_TIMEOUT_S,
+            retries={"mode": "standard", "total_max_attempts": 3},
+            defaults_mode="legacy",  # `auto` would ask for the instance's metadata.
+            # Many stores lack the newer checksums, and all check Content-MD5.
+            request_checksum_calculation="when_required",
+            response_checksum_validation="when_required",
+        )
+        with self._explaining():
+            session = boto3.Session(key_id, secret, region_name=settings.region)
+            self._client = session.client("s3", endpoint_url=settings.endpoint, config=config)
+        if self._max_mbit_s:
+            self._client.meta.events.register("before-send.s3.PutObject", self._pace)
+
+    def list(self, prefix: str) -> dict[str, Listed]:
+        paginator = self._client.get_paginator("list_objects_v2")
+        with self._explaining():
+            return {
+                each["Key"].removeprefix(self._root): Listed(
+                    each["Size"], each["LastModified"].timestamp(), each["ETag"]
+                )
+                for page in paginator.paginate(Bucket=self._bucket, Prefix=self._root + prefix)
+                for each in page.get("Contents", ())
+            }
+
+    def get(self, key: str) -> bytes:
+        with self._explaining():
+            return bytes(self._client.get_object(Bucket=self._bucket, Key=self._root + key)["Body"].read())
+
+    def put(self, key: str, data: bytes) -> None:
+        md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
+        with self._explaining():
+            self._client.put_object(Bucket=self._bucket, Key=self._root + key, Body=data, ContentMD5=md5)
+
+    def delete(self, key: str) -> None:
+        with self._explaining():
+            self._client.delete_object(Bucket=self._bucket, Key=self._root + key)
+
+    def _pace(self, request: Any, **_: object) -> None:
+        def paced(body: Any, max_mbit_s: Any) -> Iterator[bytes]:
+            while chunk := body.read(_PACED_BYTES):
+                time.sleep(8e-6 * len(chunk) / max_mbit_s)
+                yield chunk
+
+        request.body = paced(request.body, self._max_mbit_s)
+
+    @contextlib.contextmanager
+    def _explaining(self) -> Iterator[None]:
+        from botocore.exceptions import BotoCoreError, ClientError
+
+        try:
+            yield
+        except ClientError as error:  # The store's own message may quote the key's id.
+            raise OSError(f"{self.url} answers {error.response['Error'].get('Code')}") from None
+        except (BotoCoreError, ValueError) as error:
+            raise OSError(f"{self.url} is not reached: {error}") from None
+
+
+Place = Folder | Bucket
+
+
+def open_place(settings: BackupSettings, site_dir: Path) -> Place:
+    """A folder's path is relative to `site_dir`."""
+    return Bucket(settings) if settings.to.startswith(S3) else Folder(site_dir / settings.to)
+
+
+def _read_credentials(path: Path | None) -> tuple[str, str]:
+    assert path is not None
+    if not (match := re.fullmatch(rb"([!-9;-~]+):([!-~]+)", path.read_bytes().strip())):
+        raise InputError(f"{path} must have one line: the access key's id, a colon, and its secret")
+    return match[1].decode(), match[2].decode()

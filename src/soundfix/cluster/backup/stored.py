@@ -1,0 +1,192 @@
+"""Backups in a `Place`: storing, deleting and fetching them. Every call blocks.
+
+Files are cut into pieces that are named by their SHA-256, so an upload goes on from where it was cut off.
+A backup is a manifest that lists the pieces of its SQLite file and of every segment, and it is written last.
+Backups share pieces, and none rests on another.
+
+    SITE-FLOOR/TIME-POSITION-ID.backup
+    SITE-FLOOR/pieces/SHA256
+
+Each history has a folder of its own, since a restore changes the floor of its cursors.
+"""
+
+import contextlib
+import hashlib
+import io
+import os
+import re
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import IO, NamedTuple
+
+import msgspec
+
+from soundfix.cluster.backup.backups import BACKUP_MARK_FILE, back_up
+from soundfix.cluster.backup.places import Listed, Place
+from soundfix.cluster.backup.stopped import local_folders
+from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
+from soundfix.model.errors import InputError
+from soundfix.store.archive.checks import is_sqlite_file_sound
+from soundfix.store.disk import replacing
+from soundfix.store.recovery.archive_files import read_catalogue, read_state
+from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.segments.files import NAME, SegmentFiles, folder_of, make_folder
+
+PIECE_BYTES = 2 << 20
+"""A broken link costs this much at most, which is a minute at 280 kbit/s."""
+MANIFEST = re.compile(r"((?:.*/)?)[0-9T-]{19}Z-([0-9]+)-([0-9a-f]{8})\.backup")
+"""A manifest's history, its position in the log, and its id."""
+_PIECE = re.compile(r"pieces/(?:[0-9a-f]{64}|\.[0-9a-f]{64}\.partial)")
+_ABANDONED_S = 86_400.0  # A younger piece that no manifest lists may belong to an upload that goes on.
+
+
+class Manifest(msgspec.Struct):
+    files: dict[str, list[str]]
+    """The pieces of each segment, and of ARCHIVE_FILE."""
+    versions: dict[str, str]
+    """What the place showed of each piece, once all were there."""
+
+
+class _Name(NamedTuple):
+    history: str
+    position: int
+    key: str
+    id: str
+
+
+def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, backup_id: str) -> str:
+    """Back a node up, and return the manifest's key. With the same `staged` file, a later call resumes."""
+    settings = load_settings(site_dir / SETTINGS_FILE)
+    folders = [settings.node(name).dir] if name else local_folders(settings)
+    if not (staged.exists() and is_sqlite_file_sound(staged)):
+        staged.unlink(missing_ok=True)
+        back_up(site_dir, name, staged, with_segments=False)
+    state, taken_s = read_state(staged), staged.stat().st_mtime
+    history = f"{state.cursor_base}-{state.floor_cursor}/"
+    listed = place.list(history)
+    manifests = (_read(place, each.key) for each in reversed(_names(listed)))
+    last = next(filter(None, manifests), Manifest({}, {}))
+    sound = {
+        piece: each
+        for key, each in listed.items()
+        if last.versions.get(piece := key.removeprefix(history), each.version) == each.version
+    }
+
+    def send(file: IO[bytes]) -> list[str]:
+        pieces = []
+        for piece, data in _pieces_of(file):
+            if piece not in sound or sound[piece].size != len(data):
+                place.put(history + piece, data)
+            pieces.append(piece)
+        return pieces
+
+    files = {}
+    for segment in read_catalogue(staged):
+        if (pieces := last.files.get(segment)) and all(each in sound for each in pieces):
+            files[segment] = pieces
+        else:
+            files[segment] = send(io.BytesIO(_read_segment(folders, segment, staged)))
+    with staged.open("rb") as file:
+        files[ARCHIVE_FILE] = send(file)
+    listed = place.list(history)
+    try:
+        versions = {piece: listed[history + piece].version for pieces in files.values() for piece in pieces}
+    except KeyError as error:
+        raise OSError(f"{place.url} has lost {error} during the upload") from None
+    taken = time.strftime("%Y-%m-%dT%H-%M-%SZ", time.gmtime(taken_s))
+    place.put(key := f"{history}{taken}-{state.position}-{backup_id}.backup", seal(Manifest(files, versions)))
+    with contextlib.suppress(OSError):  # The folder may be on a disk that can only be read.
+        (mark := folders[0] / BACKUP_MARK_FILE).touch(0o600)
+        os.utime(mark, (taken_s, taken_s))
+    return key
+
+
+def _read_segment(folders: Sequence[Path], segment: str, staged: Path) -> bytes:
+    for folder in folders:
+        with contextlib.suppress(ArchiveDamaged):
+            return SegmentFiles(folder / ARCHIVE_FILE, 0).read_whole(segment)
+    staged.unlink()  # Retention may have deleted the segment since.
+    raise InputError(f"the segment {segment} is missing or damaged on this machine")
+
+
+def prune(place: Place, newest: str, own_ids: Sequence[str], keep: int) -> list[str]:
+    """Delete all but the last `keep` sound backups that have these ids, and return the ids that are left.
+
+    Then delete the pieces that no backup needs, whoever made it.
+    """
+    listed = place.list(history := newest.rpartition("/")[0] + "/")
+    names = [each for each in _names(listed) if each.history == history]
+    manifests = {each.key: _read(place, each.key) for each in names}
+    own = [each for each in names if each.id in own_ids]
+    oldest_kept = [each for each in own if manifests[each.key]][-keep:][:1]
+    freed = set[str]()
+    for each in own[: own.index(oldest_kept[0]) if oldest_kept else 0]:
+        place.delete(each.key)
+        freed.update(gone.versions if (gone := manifests.pop(each.key)) else ())
+    if all(manifests.values()):  # One that cannot be read may need any piece.
+        needed = {piece for each in manifests.values() if each for piece in each.versions}
+        before_s = listed[newest].written_s - _ABANDONED_S
+        for key, found in listed.items():
+            is_spare = _PIECE.fullmatch(piece := key.removeprefix(history)) and piece not in needed
+            if is_spare and (piece in freed or found.written_s < before_s):
+                place.delete(key)
+    return [each.id for each in own if each.key in manifests]
+
+
+def fetch_backup(place: Place, key: str | None, folder: Path) -> tuple[str, Path]:
+    """Copy a backup, by default the newest, into a folder. Return its address and its SQLite file.
+
+    Whatever an earlier call has left there is used, if it is right.
+    """
+    names = _names(place.list(""))
+    choices = "".join(f"\n  {place.url}/{each.key}" for each in names)
+    if not (wanted := [each for each in names if key in (None, each.key)]):
+        raise InputError(f"{place.url} has no {'such' if names else 'whole'} backup{choices}")
+    if len({each.history for each in wanted}) > 1:
+        raise InputError(
+            f"{place.url} has backups of several sites, or from before and after a restore. "
+            f"Name one:{choices}"
+        )
+    history, _, key, _ = wanted[-1]
+
+    def unsound(cause: str) -> InputError:
+        return InputError(f"{place.url}/{key} is not a sound backup: {cause}. There are:{choices}")
+
+    if not (manifest := _read(place, key)):
+        raise unsound("it is damaged")
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    segments, listed = make_folder(folder_of(backup := folder / "backup")), place.list(history)
+    for name, pieces in manifest.files.items():
+        if (path := segments / name if NAME.fullmatch(name) else backup).exists():
+            with path.open("rb") as earlier:
+                if [piece for piece, _ in _pieces_of(earlier)] == pieces:
+                    continue
+        with replacing(path) as file:
+            for piece in pieces:
+                if history + piece not in listed or _name_of(data := place.get(history + piece)) != piece:
+                    raise unsound(f"{history}{piece} is missing or damaged")
+                file.write(data)
+    return f"{place.url}/{key}", backup
+
+
+def _names(listed: Mapping[str, Listed]) -> list[_Name]:
+    """Return the manifests, each history's oldest first. No clock decides that."""
+    matches = filter(None, map(MANIFEST.fullmatch, listed))
+    return sorted(_Name(each[1], int(each[2]), each[0], each[3]) for each in matches)
+
+
+def _read(place: Place, key: str) -> Manifest | None:
+    with contextlib.suppress(ArchiveDamaged, msgspec.DecodeError):
+        return unseal(place.get(key), Manifest)
+    return None
+
+
+def _pieces_of(file: IO[bytes]) -> Iterator[tuple[str, bytes]]:
+    while data := file.read(PIECE_BYTES):
+        yield _name_of(data), data
+
+
+def _name_of(data: bytes) -> str:
+    return f"pieces/{hashlib.sha256(data).hexdigest()}"
