@@ -53,6 +53,7 @@ def test_a_burst_with_no_place_is_not_compared_with_every_event_of_its_moment(wo
     )
     counts = counting(run, monkeypatch, "reports_with_ids", lambda _: 1)
     site._places.update(site._epoch)
+    site._places.xyz_m[burst.hearers] = np.nan
     account = site._leader._unplaced._last_account
     assert len(account.events_near(burst, free, site._places, site._epoch)) > 200
     account.judge(burst, free, burst.heard_s, site._places, site._epoch)

@@ -4,19 +4,12 @@ import numpy as np
 import pytest
 
 from tests.support.locate.forest import changed, hear
-from tests.support.open_bugs import open_case
 from tests.support.site.lost_sounds import beating, wrong_map
 from tests.support.site.stage import GROVE
 
 
 @pytest.mark.parametrize(
-    ("num_others", "num_hearers"),
-    [
-        (36, 14),
-        open_case(50, 14, reason="A leftover burst is dropped if over 40 events may be near it"),
-        (0, 9),
-        open_case(36, 9, reason="A fainter shot is lost among fewer than 40 events too"),
-    ],
+    ("num_others", "num_hearers"), [(36, 14), (50, 14), (0, 9), (36, 9), (50, 5), (0, 4)]
 )
 def test_it_gets_a_delayed_line(num_others, num_hearers):
     is_east, rng = GROVE.placements["position_m"][:, 0] > 400, np.random.default_rng(0)

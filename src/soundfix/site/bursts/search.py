@@ -51,6 +51,7 @@ _KNOWN_SHARE = 0.78  # Scattered hearers that agree on a label so well may have 
 _SPREADING_S = 2.5
 _MOST_HEARING_SHARE = 0.85  # of the neighbours; a shot that more of them hear is among dense arrays
 _MOST_LATE_SHARE = 0.2  # of that shot's hearers come later
+_FEW_NEIGHBOURS = 20  # An ordinary shot may reach all of so small a group of arrays.
 _MOST_HEARERS = 45  # of one shot, at the usual density of arrays
 _VOLLEY_LATE_SHARE = 0.5  # of a volley's hearers come later, since its further shots reach a few more arrays
 _STEEP_SINE = 0.4  # of an elevation; the tilt of an array seldom makes a sound on the ground seem so high
@@ -356,7 +357,8 @@ def _keep_directions(heard: Table) -> bool:
 def _is_aloft(hearers: Table, late_share: float, num_neighbours: int) -> bool:
     """Return whether a sound came from above, or went on further than a shot does. Each array has one row."""
     is_wide = len(hearers) > _MOST_HEARERS and late_share > _VOLLEY_LATE_SHARE
-    fills_site = len(hearers) > _MOST_HEARING_SHARE * num_neighbours and late_share > _MOST_LATE_SHARE
+    most = max(_MOST_HEARING_SHARE * num_neighbours, _FEW_NEIGHBOURS)
+    fills_site = len(hearers) > most and late_share > _MOST_LATE_SHARE
     return bool(is_wide or fills_site or is_steep(hearers))
 
 

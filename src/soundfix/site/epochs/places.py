@@ -1,4 +1,4 @@
-"""Where on the Earth each array is, as far as the ties or an epoch say."""
+"""Where each array is, on the Earth and among the others, as far as the ties or an epoch say."""
 
 from collections.abc import Callable, Sequence
 
@@ -20,7 +20,8 @@ class Places:
         self._read_ties: Callable[[], Sequence[Tie]] = tuple
         self._known_for: tuple[Epoch, int] | None = None
         self.lat_lon, self.xyz_m = np.zeros((0, 2)), np.zeros((0, 3))
-        """By array, NaN where unknown. The second is from the centre of the Earth."""
+        """By array, NaN where unknown. The second is from the centre of the Earth, and serves only for
+        distances: an untied map that places more arrays than the ties do is put at the pole."""
         self._tied = self.lat_lon
         """The same by the ties alone, which no epoch changes."""
 
@@ -50,3 +51,8 @@ class Places:
         self.xyz_m = EARTH_RADIUS_M * np.column_stack(
             [np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
         )
+        frames = epoch.frames_of(epoch.placed)
+        own = placements[frames == np.bincount(frames, minlength=1).argmax()]
+        if len(own) > np.count_nonzero(~np.isnan(lat)):
+            self.xyz_m[:] = np.nan
+            self.xyz_m[own["array"]] = own["position_m"] * [1, 1, 0] + [0, 0, EARTH_RADIUS_M]
