@@ -75,6 +75,21 @@ def test_nor_is_a_located_bang_that_many_detectors_do_not_call_a_shot(count, oth
     assert doubts(played(bang, shots(120.0), calibration=QUIET, until_s=150)) == [None, None]
 
 
+@pytest.mark.parametrize(
+    ("x_m", "time_s", "echo_s"),
+    [(0.0, 58.9, None), (1250.0, 60.0, None), (0.0, 60.0, 0.5)],
+    ids=["nearest hearers earlier", "just outside", "echoes"],
+)
+def test_nor_is_any_other_located_bang_on_calm_ground(x_m, time_s, echo_s):
+    bang = hear(GROVE, x_m, 0.0, time_s, 20)
+    bang["kind"] = OTHER_KIND
+    echoes = bang[: 14 * bool(echo_s)].copy()
+    echoes["doa"] *= -1, -1, 1
+    for column in ("array_time_s", "received_s"):
+        echoes[column] += (echo_s or 0.0) * np.random.default_rng(0).uniform(0.6, 1.3, len(echoes))
+    assert set(doubts(played(bang, echoes, shots(120.0), until_s=150))) == {None}
+
+
 def test_nor_is_a_busy_spell_with_its_echoes():
     bangs = shots(*np.arange(60.0, 63.0, 0.5), count=30, kind=OTHER_KIND)
     echoes = strays(12.0, 60, 65)

@@ -21,6 +21,7 @@ from soundfix.model.location import Ellipse
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.earshot import EARSHOT_M
 
 _STEP_S = 5.0  # A peal passes over a cell in about this time.
 _FLANK_STEPS = 4  # A rumble is over within so many steps.
@@ -32,12 +33,15 @@ _SKYWARD_SINE = 0.5
 # A peal has so many hearers, this share of a cell's arrays, and so many times those before and after it.
 _LEAST_HEARERS, _LEAST_SHARE, _LEAST_RISE = 6, 0.25, 4.0
 _MOST_PEALS = 5000  # The backfill may come to a storm weeks later.
-# A far front can pass for a bang that is vague, or that lies beyond its nearest hearer by more than this.
+# A far front can pass for a bang that is vague, or that lies beyond the arrays by more than this.
 _AMONG_M = 300.0
+_SHARP_M = 60.0  # It leaves the range too open for such a semi-major, unless it is fitted among them.
+_HEARD_M = 1200.0  # Few bangs on the ground are heard further off.
 _MOST_BANGS = 3  # With more located ones in a step, the ground is busy, and what they leave is their echoes.
 _KEPT_SPANS = 8
 _SPEED_MPS = 340.0
 _ONSET_S = 0.2  # A bang's own report comes within this of its arrival, besides what its ellipse allows.
+_ECHO_S = 0.7  # Most of its echoes follow within this.
 
 _SIGN = np.dtype([("time_s", "f8"), ("step", "i8"), ("array", "i8"), ("is_skyward", "?")])
 
@@ -217,20 +221,27 @@ def _least_hearers(num_arrays: Ints | int) -> Floats:
 
 
 def _explained(signs: Table, bangs: Iterable[Bang], epoch: Epoch) -> Iterator[Ints]:
-    """Yield, for each bang among their arrays, the signs that came just as it did. A rumble lasts longer."""
+    """Yield, for each bang among the arrays, any signs that came with it or its echoes. A rumble is longer.
+
+    Its nearest hearers may be in another cell or step, or have called it a shot.
+    """
     rows = np.flatnonzero(np.isin(signs["array"], epoch.placed))
-    calibration = epoch.calibration
-    places = calibration.placements.take(calibration.arrays["placement"][signs["array"][rows]])
-    frames = np.array([frame.name for frame in epoch.region_frames])[places["region"]]
-    (west_m, south_m), (east_m, north_m) = (
-        places["position_m"][:, :2].min(axis=0, initial=np.inf) - _AMONG_M,
-        places["position_m"][:, :2].max(axis=0, initial=-np.inf) + _AMONG_M,
-    )
-    for bang in (each for each in bangs if west_m < each.x_m < east_m and south_m < each.y_m < north_m):
-        range_m = np.hypot(*(places["position_m"][:, :2] - (bang.x_m, bang.y_m)).T)
+    placements = epoch.calibration.placements
+    own = epoch.calibration.arrays["placement"][signs["array"][rows]]
+    frames = np.array([frame.name for frame in epoch.region_frames])[placements["region"]]
+    places_m = placements["position_m"][:, :2] @ [1, 1j]
+    for bang in (each for each in bangs if each.semi_major_m < _AMONG_M):
+        range_m = np.abs(places_m[own] - (at_m := complex(bang.x_m, bang.y_m)))
         late_s = signs["time_s"][rows] - bang.time_s - range_m / _SPEED_MPS
-        fits = (frames == bang.frame) & (np.abs(late_s) < _ONSET_S + bang.semi_major_m / _SPEED_MPS)
-        if max(range_m[fits].min(initial=np.inf), bang.semi_major_m) < _AMONG_M:
+        slack_s = _ONSET_S + bang.semi_major_m / _SPEED_MPS
+        fits = (
+            (frames[own] == bang.frame)
+            & (range_m < _HEARD_M)
+            & (-slack_s < late_s)
+            & (late_s < slack_s + _ECHO_S)
+        )
+        among_m = EARSHOT_M if bang.semi_major_m < _SHARP_M else _AMONG_M
+        if fits.any() and np.abs(places_m[frames == bang.frame] - at_m).min() < among_m:
             yield rows[fits]
 
 
