@@ -1,6 +1,7 @@
 """A map that is wrong says so: its shots get lines, its region is degraded, and its ellipses are wide."""
 
 from dataclasses import replace
+from itertools import product
 
 import numpy as np
 import pytest
@@ -237,13 +238,30 @@ def test_ties_show_a_shot_in_rain_from_all_sides_and_the_rain_gets_no_line(per_s
 
 
 def test_a_shot_from_far_outside_a_new_site_gets_no_rough_area_in_drizzle_without_a_doubt():
-    drops, lines = rain(1.5, 0, 200), []
-    drops["array_time_s"] += GROVE.clocks["offset_s"][drops["array"]]
-    for count in (8, 12, 16):
+    lines = []
+    for per_s, count in product((1.5, 4.0), (8, 12, 16)):
+        drops = rain(per_s, 0, 200)
+        drops["array_time_s"] += GROVE.clocks["offset_s"][drops["array"]]
         stage = stage_of(drops, hear(GROVE, -5000.0, 0.0, 140.0, count), calibration=NEW, origin=ORIGIN)
         stage.until(200, step_s=1.0)
         lines += stage.standing("delayed")
     assert {line.may_be for line in lines} == {"distant"}
+
+
+def test_an_untied_map_shows_a_shot_in_rain_as_ties_do():
+    drops = rain(30.0, 0, 200)
+    drops["array_time_s"] += GROVE.clocks["offset_s"][drops["array"]]
+    stage = stage_of(drops, shot(150.0, 16), calibration=wrong_map())
+    stage.until(200, step_s=1.0)
+    assert any(abs(line.time - START_S - 150) < 2 for line in stage.standing("delayed"))
+
+
+@pytest.mark.parametrize("count", [4, 5])
+def test_a_faint_shot_on_a_silent_site_with_no_places_gets_a_line(count):
+    stage = stage_of(timed_truly(shot(3000.0, count)))
+    stage.until(2990, step_s=10.0)
+    stage.until(3030, step_s=1.0)
+    assert [line.heard_by for line in stage.standing("delayed")] == [count]
 
 
 def test_a_shot_in_the_rain_of_a_backlog_gets_a_line():

@@ -18,8 +18,8 @@ from soundfix.site.recording import Recording
 from soundfix.site.replay import Inline, replay
 from tests.support.locate.coincidences import NEW
 from tests.support.locate.forest import hear
-from tests.support.open_bugs import open_bug
-from tests.support.site.stage import GROVE, Stage, heartbeats
+from tests.support.open_bugs import open_bug, open_case
+from tests.support.site.stage import GROVE, Stage, heartbeats, shots
 from tests.support.site.unplaced import stage_of
 
 SAW_M, SAW_S = (-150.0, 50.0), 60.0
@@ -48,6 +48,15 @@ def test_a_shot_gets_a_line_while_a_saw_runs(after_s, shot_share):
     kinds = told(saw(1, shot_share), hear(GROVE, 300.0, -250.0, SAW_S + after_s, 8))
     assert kinds.count("gunshot") == 1
     assert "chainsaw" in kinds
+
+
+def test_so_does_one_that_must_wait_its_turn():
+    late = np.concatenate([saw(1), hear(GROVE, 500.0, -500.0, SAW_S + 4, 12)])
+    for column in ("array_time_s", "received_s"):
+        late[column] += 400
+    stage = stage_of(shots(*range(100, 400, 20)), late)
+    stage.until(1800, step_s=2.0)
+    assert [line.kind for line in stage.standing("delayed")].count("gunshot") == 16
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -79,12 +88,24 @@ def test_a_faint_shot_at_the_saw_itself_gets_a_line():
     assert "gunshot" in told(saw(1), hear(GROVE, *SAW_M, SAW_S + 40, 4))
 
 
-def test_each_shot_gets_a_line_among_more_reports_of_saws_than_a_quiet_site_has(tmp_path):
-    write_world(worlds.generate(frozenset({"saws"}), 8, 0, 0.05, partial(make_shots, "saws")), tmp_path)
+@pytest.mark.parametrize(
+    ("seed", "days", "num_shots"),
+    [
+        (8, 0.05, 12),
+        (15, 0.03, 11),
+        open_case(
+            15, 0.05, 12, reason="With no places, a saw's mislabelled reports may bunch as four or five do"
+        ),
+    ],
+)
+def test_each_shot_gets_a_line_among_more_reports_of_saws_than_a_quiet_site_has(
+    seed, days, num_shots, tmp_path
+):
+    write_world(worlds.generate(frozenset({"saws"}), seed, 0, days, partial(make_shots, "saws")), tmp_path)
     world = load_world(tmp_path)
     recording = Recording(world.reports, world.roster, [], 0)
     with closing(ResultFolder(tmp_path / "result", recording)) as result:
         for output in replay(recording, iter([]), Inline(), InProcess()):
             result.write(output)
     counts = tally(world, load_feed(tmp_path / "result/locations.jsonl", world))
-    assert (counts["shots"], counts["no line"], counts["false"]) == (12, 0, 0)
+    assert (counts["shots"], counts["no line"], counts["false"]) == (num_shots, 0, 0)

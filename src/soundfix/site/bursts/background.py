@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
-from soundfix.model.arrays import Floats, Table
-from soundfix.model.report import MAX_KINDS
+from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.report import GUNSHOT_KIND, MAX_KINDS
 from soundfix.model.tables import widened
 
 KEPT_S = 30.0
@@ -68,3 +68,12 @@ class Background:
             / float(counts.sum() + _FIRST_KIND_WEIGHT)
             for counts in (self._usual_kinds, self._present_kinds)
         )
+
+    def shots_among(self, arrays: Mask, others_hz: float) -> tuple[float, float]:
+        """Return how many of some arrays' late strays were called shots, and in how long a time.
+
+        A noise that has since grown to `others_hz` of the other labels would have taken less time over them.
+        """
+        counts = self._present_kinds * self._present[arrays].sum() / max(self._present.sum(), 1.0)
+        num_shots = float(counts[GUNSHOT_KIND])
+        return num_shots, min(float(counts.sum() - num_shots) / others_hz, _WEATHER_S)

@@ -14,10 +14,10 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.location import Location
 from soundfix.model.report import GUNSHOT_KIND
 from soundfix.site.bursts.dissent import FAINTER_DB, TAIL_S, arrivals, heard_apart, point_same_way
-from soundfix.site.bursts.leftovers import LEAST_ARRAYS, PASSING_S
+from soundfix.site.bursts.leftovers import PASSING_S
 from soundfix.site.bursts.origins import sole_place_m
 from soundfix.site.bursts.rounds import rounds_without_lines
-from soundfix.site.bursts.search import WINDOW_S, pairs_by_array
+from soundfix.site.bursts.search import LEAST_ARRAYS, WINDOW_S, pairs_by_array
 from soundfix.site.bursts.second_gun import fits_second_gun
 from soundfix.site.epochs.epoch import Epoch
 

@@ -16,6 +16,7 @@ from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 from soundfix.site.bursts.scan import LEAST_PAST_S, SPAN_S, shots_in_noise
 from soundfix.site.bursts.search import (
+    LEAST_ARRAYS,
     LOOKS_S,
     SAME_WAY,
     SAW_REPORTS,
@@ -30,8 +31,6 @@ from soundfix.site.bursts.search import (
 
 ACCOUNTED_S = LOOKS_S[-1] + 1
 """A detection is accounted for at this age, when the locator and the first searches are done with it."""
-LEAST_ARRAYS = 4
-"""What so many arrays heard must have a line."""
 PASSING_S = 1.0
 """Nearly all of a shot's cracks come within this time before it, and its echoes within this after."""
 

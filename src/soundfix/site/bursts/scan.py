@@ -213,7 +213,7 @@ def _as_burst(
 ) -> Burst | None:
     """Make a burst of some rows, unless their shot has an event or they are part of something wider."""
     own = heard[rows]
-    if len(own) <= LEAST_HEARERS or is_steep(own) or own["dismissed"].mean() > 1 / 2:
+    if len(own) <= LEAST_HEARERS or is_steep(own):
         return None
     after_s, is_hearer = heard["made_s"] - time_s, np.isin(heard["array"], own["array"])
     is_shot, neighbours = heard["kind"] == GUNSHOT_KIND, are_near(places_m, places_m[own["array"][0]])

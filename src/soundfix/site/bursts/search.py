@@ -11,7 +11,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import bdtrc, betaln, pdtrc
+from scipy.special import bdtrc, betainc, betaln, pdtrc
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
@@ -26,6 +26,8 @@ VOLLEY_S = 12.0
 LEAST_FLANK_S = 5.0
 """It takes this much listening, further off than that, to tell a burst from steady traffic."""
 LEAST_HEARERS = 3
+LEAST_ARRAYS = 4
+"""What so many arrays heard must have a line."""
 LEAST_NOISE = 12
 """So many other detections in the last half minute can hide a shot."""
 SAW_REPORTS = 2
@@ -58,7 +60,7 @@ _STEEP_SINE = 0.4  # of an elevation; the tilt of an array seldom makes a sound 
 _MOST_STEEP_SHARE = 0.7  # of the hearers, which allows for flat arrays that guess at elevations
 _LEAST_ALIKE_SHARE = 0.5  # of the labels; detectors disagree about a sound that they do not know
 _AFTERMATH_CHANCE = 1e-3  # One noise may have more shots among its first labels with this chance.
-_IN_NOISE_CHANCE = 1e-7  # A noise may bunch its shots as a burst does with this chance.
+_IN_NOISE_CHANCE = 1e-6  # A noise may bunch its shots as a burst does with this chance.
 _RUN_GAP_S = 0.7  # Quick fire has shorter gaps, even at an array that misses some rounds.
 
 DETECTION = np.dtype(
@@ -109,6 +111,11 @@ class Burst(NamedTuple):
     is_crowded: bool = False
     """It is from among many sounds, so its reports may be of several."""
 
+    @property
+    def span(self) -> range:
+        """The ids from its first report to its last."""
+        return range(self.report_ids[0], self.report_ids[-1] + 1)
+
 
 class Search:
     """Looks at detections in the order in which they were made."""
@@ -132,7 +139,7 @@ class Search:
         )
         if found or is_judged or heard["claimed"][first] or heard["kind"][first] != GUNSHOT_KIND:
             return found
-        return _shot_in_noise(heard, first, places_m, since_s) or self._shot_beside_saw(
+        return _shot_in_noise(heard, first, places_m, since_s, self._background) or self._shot_beside_saw(
             heard, first, places_m, since_s, now_s
         )
 
@@ -190,7 +197,9 @@ class Search:
             as_loyal = bdtrc(num_loyal - 1, len(later), len(firsts) / neighbours.sum())
             as_brief *= as_loyal if math.isnan(as_close) else as_close
         next_look_s = next((made_s + each for each in LOOKS_S if now_s <= made_s + each), None)
-        is_plain = next_look_s is None and as_alike < _PLAIN_LABELS_CHANCE
+        # A surge would have gone on, so silence bears out a shot that has too few labels to show it.
+        is_over = len(so_far) == len(firsts) >= LEAST_ARRAYS and kind == GUNSHOT_KIND and not is_unknown
+        is_plain = next_look_s is None and (as_alike < _PLAIN_LABELS_CHANCE or is_over)
         if as_alike * as_brief > _ONSET_CHANCES[next_look_s is None] and not is_plain:
             heard["waits_until_s"][following] = next_look_s or made_s
             return None
@@ -212,7 +221,9 @@ class Search:
         return float(expected / WINDOW_S * len(near) / near.sum() * as_many * as_alike)
 
 
-def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -> Burst | None:
+def _shot_in_noise(
+    heard: Table, first: int, places_m: Floats, since_s: float, background: Background
+) -> Burst | None:
     """Return a burst of shots that stands out by its labels from a noise which was already going on.
 
     Shots must have grown both in number and as a share of the noise. A gust brings more of every label.
@@ -230,14 +241,17 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
     before, during = near & (after_s < 0), near & (after_s >= 0) & (heard["made_s"] <= firsts["made_s"][-1])
     count, num_shots = len(firsts), len(firsts) + np.count_nonzero(before & is_shot)
     span_s = max(firsts["made_s"][-1] - made_s, _LEAST_SPAN_S)
-    share = span_s / (span_s + max(made_s - since_s, 0.0))
-    as_many = bdtrc(count - 1, num_shots, share)
-    if as_many > _IN_NOISE_CHANCE or np.count_nonzero(before & ~is_shot) < LEAST_NOISE:
+    if (num_others := np.count_nonzero(before & ~is_shot)) < LEAST_NOISE:
+        return None
+    past_s = max(made_s - since_s, _LEAST_SPAN_S)
+    old_shots, old_s = background.shots_among(neighbours, num_others / past_s)
+    as_many = betainc(count, num_shots - count + old_shots + 1, span_s / (span_s + past_s + old_s))
+    if as_many > _IN_NOISE_CHANCE:
         return None
     # Where arrays have no places, only the number of its hearers gives thunder away.
     as_close = _closeness(firsts["array"], places_m, neighbours)[0]
     is_other = ~is_shot & (count_saws(heard) < SAW_REPORTS)
-    more_others = (during & is_other).sum() - (before & is_other).sum() * share / (1 - share)
+    more_others = (during & is_other).sum() - (before & is_other).sum() * span_s / past_s
     late_share = float((so_far["made_s"] > firsts["made_s"][LEAST_HEARERS - 1] + _SPREADING_S).mean())
     if (
         count < _KNOWN_SHARE * (count + more_others)

@@ -9,8 +9,16 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.report import CHAINSAW_KIND
-from soundfix.site.bursts.leftovers import LEAST_ARRAYS
-from soundfix.site.bursts.search import SAME_WAY, WINDOW_S, Burst, Role, are_near, is_steep, pairs_by_array
+from soundfix.site.bursts.search import (
+    LEAST_ARRAYS,
+    SAME_WAY,
+    WINDOW_S,
+    Burst,
+    Role,
+    are_near,
+    is_steep,
+    pairs_by_array,
+)
 
 SAW_GAP_S = 10.0
 """between two searches"""

@@ -47,9 +47,9 @@ class Announcer:
         kinds: list[str],
         feed_writer: FeedWriter,
         published: Published,
-        put_off: Callable[[range], None],
+        put_off: Callable[[Burst], None],
     ) -> None:
-        """`put_off` is given the ids of each burst that must wait its turn."""
+        """`put_off` is given each burst that must wait its turn."""
         self._kinds, self._feed_writer, self._published, self._put_off = (
             kinds,
             feed_writer,
@@ -111,7 +111,7 @@ class Announcer:
         elif (
             not incident and self._paid_until_s > self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S
         ):
-            self._put_off(range(burst.report_ids[0], burst.report_ids[-1] + 1))
+            self._put_off(burst)
         elif ids := _anchored_ids(free, time_s, epoch):
             sound = Unlocated(ids, kind, time_s, _TIME_DOUBT_S, area, earliest_s, may_be, may_repeat)
             if not incident:

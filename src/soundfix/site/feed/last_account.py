@@ -15,9 +15,8 @@ from soundfix.site.bursts.further_shots import (
     overlaps,
     well_timed,
 )
-from soundfix.site.bursts.leftovers import LEAST_ARRAYS
 from soundfix.site.bursts.origins import Origin, origin_of
-from soundfix.site.bursts.search import LEAST_HEARERS, WINDOW_S, Burst, Role, are_near
+from soundfix.site.bursts.search import LEAST_ARRAYS, LEAST_HEARERS, WINDOW_S, Burst, Role, are_near
 from soundfix.site.bursts.steady_saws import SAW_GAP_S
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places

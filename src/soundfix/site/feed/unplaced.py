@@ -8,7 +8,7 @@ One that the map shows to be from far outside the site gets no line.
 import math
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
-from functools import partial
+from functools import partial, reduce
 
 import numpy as np
 
@@ -17,11 +17,10 @@ from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import Roster
 from soundfix.site.bursts.dissent import dissent, heard_apart, is_another_sound, with_redated
-from soundfix.site.bursts.leftovers import LEAST_ARRAYS
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.missed import missed_bursts, with_span
 from soundfix.site.bursts.origins import Origin
-from soundfix.site.bursts.search import WINDOW_S, Burst, Role
+from soundfix.site.bursts.search import LEAST_ARRAYS, WINDOW_S, Burst, Role
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
 from soundfix.site.feed.anchors import times_to_recall_s
@@ -40,6 +39,7 @@ _BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms.
 _FEWEST_DISSENTING, _DISSENTING_SHARE = 5, 0.6
 _FEWEST_REPEATING, _REPEATING_SHARE = 4, 0.4  # In the same way, so many show a further shot of a volley.
 _KEPT_MERGES = 256
+_MOST_WAITING = 256  # Further bursts that must wait their turn are left to be found again.
 _MOST_SOURCES = 2  # Among more at once, what is left over says nothing of any one of them.
 
 
@@ -60,11 +60,13 @@ class Unplaced:
         """The ids of reports that are owed a search, in order."""
         self._in_hand = self._in_backlog = range(0)
         """Those that `_late` is searching, and those that wait in the backlog."""
+        self._waiting = deque[Burst]()
+        """They wait their turn for a line. A second search has less background, and may not find them."""
         self._merged = deque[range](maxlen=_KEPT_MERGES)
         """Those of the latest copies that were merged."""
         self._is_quiet = False
         """A busy site retracts too many events to search after each."""
-        self._announcer = Announcer(self._kinds, feed_writer, published, self.owe)
+        self._announcer = Announcer(self._kinds, feed_writer, published, self._put_off)
         self._last_account = LastAccount(self._kinds, feed_writer, published, self._announcer)
         self._late: Iterator[bool] | None = None
         self._is_reading = False
@@ -75,12 +77,13 @@ class Unplaced:
     @property
     def pending(self) -> bool:
         """Whether it is searching a backlog, or has reports to search again."""
-        return self._late is not None or bool(self._missed)
+        return self._late is not None or bool(self._missed or self._waiting)
 
     @property
     def unsearched(self) -> list[tuple[int, int]]:
         """The first and the stop id of each span of reports that a successor would have to search."""
-        return [(each.start, each.stop) for each in (*self._missed, self._in_hand, self._in_backlog) if each]
+        owed = reduce(with_span, (each.span for each in self._waiting), self._missed)
+        return [(each.start, each.stop) for each in (*owed, self._in_hand, self._in_backlog) if each]
 
     def owe(self, ids: range) -> None:
         """Have some reports searched, once the backfill has located all that it can."""
@@ -120,6 +123,9 @@ class Unplaced:
         if bursts.missed_ids:
             self.owe(bursts.missed_ids)
         are_held = partial(self._find_held, epoch)
+        if is_swept and self._waiting and not self._late:
+            self._in_hand = self._waiting[0].span
+            self._late = self._judge_each(iter([self._waiting.popleft()]), places, epoch)
         if is_swept and self._missed and not self._late:
             places.update(epoch)
             self._in_hand, now_s = self._missed.pop(0), self._feed_writer.now_s
@@ -154,6 +160,12 @@ class Unplaced:
                 arrays = labels.reports(line.report_ids)["array"]
                 lost_sounds.prove(line.report_ids[-1], set(arrays.tolist()))
 
+    def _put_off(self, burst: Burst) -> None:
+        if len(self._waiting) < _MOST_WAITING:
+            self._waiting.append(burst)
+        else:
+            self.owe(burst.span)
+
     def _step(self) -> None:
         if self._late and not next(self._late, False):
             self._late, self._in_hand = None, range(0)
@@ -177,9 +189,8 @@ class Unplaced:
         if burst.role != Role.FIRST or burst.has_strays:
             self._last_account.judge(burst, free, time_s, places, epoch)
             return
-        holders = [event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids])]
-        if self._kinds[burst.kind] != SAW:
-            holders = [event for event in holders if event.location.kind != SAW]
+        owners = self._published.owning([*burst.earlier_ids, *burst.report_ids])
+        holders = [event for event, _ in owners if self._may_be_of(burst, event)]
         bangs = list(filter(_is_bang, holders))
         if all(map(is_unplaced, holders)):
             if self._announcer.weigh(burst, free, epoch) != Origin.FAR:
@@ -189,6 +200,10 @@ class Unplaced:
             and self._kinds[burst.kind] != SAW
         ):
             self._judge_beside(bangs, burst, free, places, epoch)
+
+    def _may_be_of(self, burst: Burst, event: Revision) -> bool:
+        """A saw's event explains no burst of shots."""
+        return event.location.kind != SAW or self._kinds[burst.kind] == SAW
 
     def _judge_beside(
         self, bangs: list[Revision], burst: Burst, free: Table, places: Places, epoch: Epoch
@@ -229,6 +244,7 @@ class Unplaced:
                 event
                 for event in self._last_account.events_near(burst, free, places, epoch)
                 if not is_unplaced(event) or set(event.report_ids).isdisjoint(burst.earlier_ids)
+                if self._may_be_of(burst, event)
             ]
             if (near and not self._is_beside(near, burst, free, epoch)) or (
                 self._announcer.weigh(burst, free, epoch) == Origin.FAR
