@@ -14,7 +14,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.report import GUNSHOT_KIND
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 from soundfix.site.bursts.search import LEAST_HEARERS, LEAST_NOISE, WINDOW_S, Burst, are_near, is_steep
 
 SPAN_S = 2.0
@@ -36,6 +36,7 @@ _USUAL_HEARERS, _USUAL_SPREAD_S = 12, 1.75  # With no places, so many arrays hea
 _ODDS_ANYWHERE, _ODDS_AT_PLACE = 13.0, 13.0
 _OVER_PAST = 1.5  # A noise that comes in bunches has high odds itself. A shot must have so many times those.
 _OVER_OTHERS = 5.0  # Thunder gets mixed labels. A shot must have so many times the odds of the other labels.
+_FEW_KNOWN = 100  # A volley has so many reports.
 _PRIOR_COUNT = 3.0  # The site's noise says as much of an array's as so many of its own detections.
 _BEARINGS = 24  # A source's directions fall in one of so many bins, or in the two beside it.
 # An array is imagined to have had one of these numbers of detections from all sides: whichever best foretells
@@ -55,7 +56,10 @@ def shots_in_noise(heard: Table, from_s: float, since_s: float, places_m: Floats
     `places_m` is (arrays, 3), NaN if unknown.
     """
     past, is_shot = heard[: heard["made_s"].searchsorted(from_s)], heard["kind"] == GUNSHOT_KIND
-    if len(past) < LEAST_NOISE:
+    # Where many bangs are known and have most detections, the rest are their echoes.
+    # The last account searches those.
+    is_known = past["claimed"][past["kind"] != CHAINSAW_KIND]
+    if len(past) < LEAST_NOISE or is_known.sum() > max(len(is_known) / 2, _FEW_KNOWN):
         return
     # Arrays that are giving events need no help.
     is_idle = np.bincount(heard["array"][is_shot & heard["claimed"]], minlength=len(places_m)) < LEAST_HEARERS
@@ -176,7 +180,8 @@ class _Placed:
             # Places are from the centre of the Earth, so these two axes are level.
             steps_m = _ASIDE_M * np.linalg.svd(around_m[:1])[2][1:]
             tried_m = (around_m[:, None] + np.vstack([steps_m, -steps_m])).reshape(-1, 3)
-            self._ranges_m, rows = KDTree(places_m[placed]).query(tried_m, min(_NEAREST, len(placed)))
+            tree = KDTree(places_m[placed], balanced_tree=False, compact_nodes=False)
+            self._ranges_m, rows = tree.query(tried_m, min(_NEAREST, len(placed)))
             self._arrays = placed[rows]
 
     def best(

@@ -13,6 +13,7 @@ from soundfix.site.bursts.background import KEPT_S
 from soundfix.site.bursts.backlog import MOST_SCANNED
 
 _SLOT_S = 5.0  # An array counts once in so long, so that a volley does not make it busy.
+_KEPT_SLOTS = 8  # More than half a minute has.
 _MEMORY_S = 60.0
 _BUSY_SLOTS = 4.0  # That is a third of the time. Among so many detections, no shot stands out by its count.
 _CALM_SLOTS = 2  # A volley fills no more, but an array whose traffic has only just begun soon does.
@@ -46,10 +47,10 @@ class Traffic:
 
     def are_calm(self, heard: Table) -> Mask:
         """Return which `DETECTION` rows of the last half minute are of mostly silent arrays."""
-        slots = np.unique(heard["array"] + 1j * (heard["made_s"] // _SLOT_S)).real.astype(np.int64)
-        return np.asarray(
-            (np.bincount(slots)[heard["array"]] <= _CALM_SLOTS) & ~self.are_busy(heard["array"])
-        )
+        arrays, slots = heard["array"], np.floor(heard["made_s"] / _SLOT_S).astype(np.int64)
+        is_filled = np.zeros((len(self._slots), _KEPT_SLOTS), np.bool_)
+        is_filled[arrays, slots % _KEPT_SLOTS] = True
+        return np.asarray((is_filled.sum(axis=1)[arrays] <= _CALM_SLOTS) & ~self.are_busy(arrays))
 
     def are_busy(self, arrays: Ints) -> Mask:
         """Return which of some arrays detect something much of the time."""
