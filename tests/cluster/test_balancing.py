@@ -264,3 +264,15 @@ def test_on_full_machines_a_slow_successor_keeps_its_seat_and_a_lost_one_does_no
         witness = next(node for node in cluster.nodes if node not in (lost, slow))
         run.until(lambda: witness.service._state.seats[LEADER].node != slow.name, 5)
         assert (cluster.now_s - paused_s > 2) == is_wary
+
+
+def test_a_large_site_with_no_map_loads_the_cores_of_its_first_cut_beforehand(monkeypatch, tmp_path):
+    with new_cluster(monkeypatch, tmp_path, make_world("grove", duration_s=5), 0) as cluster:
+        cluster.start()
+        cluster.until(cluster.leader)
+        role = cluster.nodes[0].service._core
+        assert role.num_unmapped() == 0
+        role._presence.nodes = [node.name for node in cluster.nodes]
+        for num_arrays, num_processes in ((30_000, 4), (0, 1)):
+            role.num_unmapped = lambda count=num_arrays: count
+            cluster.until(lambda count=num_processes: len(role._idle()) + len(role.cores) == count, 30)

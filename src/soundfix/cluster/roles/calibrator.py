@@ -61,8 +61,8 @@ class CalibratorRole:
         self._districts = self._state.districts
         self._outgrown, self._news = asyncio.Event(), asyncio.Event()
         """The first is set once the site needs the planner, by its ties or by the arrays that report."""
-        self._num_unmapped = 0
-        """The arrays of a site that has never had an epoch, rounded down to whole large sites."""
+        self._num_tied = self._num_unmapped = 0
+        """The second is of a site that has never had an epoch, rounded down to whole large sites."""
         node.replica.observers.append(self._observe)
 
     async def run(self) -> NoReturn:
@@ -114,6 +114,10 @@ class CalibratorRole:
             if seat in self._node.presence.holds
         }
 
+    def num_unmapped(self) -> int:
+        """Return about how many arrays a site has, or has ties for. From its first epoch on it is 0."""
+        return 0 if self._state.stored_epoch else max(self._num_tied, self._num_unmapped)
+
     async def work(self, tenure: Tenure) -> NoReturn:
         """Work for one term."""
         if tenure.seat != SEAT:
@@ -127,18 +131,17 @@ class CalibratorRole:
 
     async def _load_ahead(self) -> None:
         """Load the districts' code while a site with many ties or unmapped arrays waits for its first cut."""
-        node, options, seen, num_tied = self._node, self._node.prepare.districts, None, 0
+        node, options, seen = self._node, self._node.prepare.districts, None
         async with contextlib.AsyncExitStack() as stack:
             while not any(self._state.districts.numbers):
                 self._news.clear()
                 if (ties := node.replica.ledger.setting(TIES_KEY).value) != seen:
                     seen, settings = ties, node.replica.ledger.settings
-                    if (
-                        num_tied := await asyncio.to_thread(_count_tied, settings, ties)
-                    ) > options.most_uncut:
+                    self._num_tied = await asyncio.to_thread(_count_tied, settings, ties)
+                    if self._num_tied > options.most_uncut:
                         self._outgrown.set()
                 await stack.aclose()
-                if (count := max(num_tied, self._num_unmapped)) > options.most_uncut:
+                if (count := max(self._num_tied, self._num_unmapped)) > options.most_uncut:
                     num_here = math.ceil(count / options.own_arrays / max(len(node.presence.nodes), 1))
                     await stack.enter_async_context(self._processes.loaded(num_here))
                 await self._news.wait()
