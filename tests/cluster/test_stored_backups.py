@@ -175,6 +175,16 @@ def test_an_upload_that_is_cut_off_is_no_backup_and_goes_on_where_it_was(park):
     park.assert_restores_whole()
 
 
+def test_a_resumed_upload_does_not_trust_a_piece_that_was_damaged_meanwhile(park):
+    park.most_puts = 2
+    with pytest.raises(ConnectionError):
+        park.back_up()
+    park.spoil(piece := park.puts[0], park.place.get(piece)[::-1])
+    park.most_puts = None
+    park.back_up(again=True)
+    park.assert_restores_whole()
+
+
 def test_only_new_segments_are_sent_and_the_kept_backups_outlive_those_that_brought_them(park):
     first = park.files(park.back_up(keep=2))
     keys = []

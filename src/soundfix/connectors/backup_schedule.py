@@ -1,4 +1,4 @@
-"""Has one replica store a backup whenever it is due, in a process of its own at the lowest priority.
+"""Has one node store a backup whenever it is due, in a process of its own at the lowest priority.
 
 The log says whose turn it is. Two nodes may overlap for a moment, which `stored` allows for.
 """
@@ -8,25 +8,19 @@ import contextlib
 import logging
 import secrets
 import shutil
-import sqlite3
-from multiprocessing.connection import Connection
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 from prometheus_client import Gauge
 
-from soundfix.cluster.backup.places import open_place
-from soundfix.cluster.backup.stored import prune, store_backup
+from soundfix.cluster.backup.stored import store_and_prune
 from soundfix.cluster.children import lower_priority
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.settings import BackupSettings, NodeSettings, Settings
 from soundfix.cluster.helpers import Helper
-from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.cluster.service import Service
 from soundfix.formats.times import format_time
-from soundfix.model.errors import InputError
-from soundfix.store.schema.blocks import ArchiveDamaged
 
 UPLOAD_FOLDER = "backup-upload"
 """In a node's folder. It has the copy of the SQLite file that is being uploaded."""
@@ -82,7 +76,9 @@ class BackupSchedule:
 
     def __init__(self, service: Service, settings: Settings, node: NodeSettings, site_dir: Path) -> None:
         self._service, self._backups, self._site_dir = service, settings.backups, site_dir
-        self._replicas, self._folder = [each.name for each in settings.replicas], node.dir / UPLOAD_FOLDER
+        self._folder = node.dir / UPLOAD_FOLDER
+        # Any other node may come to take a replica's place.
+        self._nodes = [each.name for each in sorted(settings.nodes, key=lambda each: not each.replica)]
         if not (backups := settings.backups):
             service.while_leading(self._forget)
             return
@@ -125,17 +121,17 @@ class BackupSchedule:
         scope = f"{service.floor_cursor} {backups.endpoint} {backups.to}"
         if (progress := progress_of(service)) and progress.scope == scope:
             return replace(progress, every_s=every_s)
-        return Progress(scope, self._replicas[0], every_s, service.now_s())
+        return Progress(scope, self._nodes[0], every_s, service.now_s())
 
     def _turn(self, progress: Progress) -> str | None:
-        """A replica with a fault is asked last, but it is asked: a backup may be needed most then."""
+        """A node with a fault is asked last, but it is asked: a backup may be needed most then."""
         health = {each.name: each for each in self._service.health() if each.alive}
         running = [name for name in self._from(progress.node) if name in health]
         return min(running, key=lambda name: not health[name].ready, default=None)
 
     def _from(self, name: str) -> list[str]:
-        first = self._replicas.index(name) if name in self._replicas else 0
-        return self._replicas[first:] + self._replicas[:first]
+        first = self._nodes.index(name) if name in self._nodes else 0
+        return self._nodes[first:] + self._nodes[:first]
 
     async def _share(self, progress: Progress) -> None:
         await self._service.share_value(_KEY, msgspec.msgpack.encode(progress))
@@ -150,7 +146,7 @@ class BackupSchedule:
             ids = [*progress.ids[-_MOST_IDS:], secrets.token_hex(4)]
             progress = replace(progress, ids=ids, begun_s=service.now_s())
         await self._share(progress)
-        helper = Helper(_store, backups, self._site_dir, service.name, self._folder, progress.ids)
+        helper = Helper(store_and_prune, backups, self._site_dir, service.name, self._folder, progress.ids)
         try:
             lower_priority(helper.process.pid or 0, _NICENESS)
             while not helper.pipe.poll():
@@ -184,20 +180,3 @@ class BackupSchedule:
         if cause:
             _logger.warning("%s", progress.failure)
         await self._share(progress)
-
-
-def _store(
-    pipe: Connection, backups: BackupSettings, site_dir: Path, name: str, folder: Path, ids: list[str]
-) -> None:
-    """Sends the new backup's address if it was stored, the ids that are left, and why anything failed."""
-    use_spare_time()
-    stored, cause, staged = None, "", folder / ids[-1]
-    try:
-        if not staged.exists():
-            shutil.rmtree(folder, ignore_errors=True)
-        key = store_backup(place := open_place(backups, site_dir), site_dir, name, staged, ids[-1])
-        stored = f"{place.url}/{key}"
-        ids = prune(place, key, ids, backups.keep)
-    except (OSError, InputError, ArchiveDamaged, sqlite3.Error) as error:
-        cause = str(error)
-    pipe.send((stored, ids, cause))

@@ -24,7 +24,6 @@ _PACED_BYTES = 8192
 class Listed(NamedTuple):
     """An object, as a listing shows it."""
 
-    size: int
     written_s: float
     """By the place's own clock."""
     version: str
@@ -46,7 +45,7 @@ class Folder:
             with contextlib.suppress(FileNotFoundError):
                 if path.is_file():
                     stat, key = path.stat(), str(path.relative_to(self._path))
-                    found[key] = Listed(stat.st_size, stat.st_mtime, str(stat.st_mtime_ns))
+                    found[key] = Listed(stat.st_mtime, str(stat.st_mtime_ns))
         return found
 
     def get(self, key: str) -> bytes:
@@ -91,9 +90,7 @@ class Bucket:
         paginator = self._client.get_paginator("list_objects_v2")
         with self._explaining():
             return {
-                each["Key"].removeprefix(self._root): Listed(
-                    each["Size"], each["LastModified"].timestamp(), each["ETag"]
-                )
+                each["Key"].removeprefix(self._root): Listed(each["LastModified"].timestamp(), each["ETag"])
                 for page in paginator.paginate(Bucket=self._bucket, Prefix=self._root + prefix)
                 for each in page.get("Contents", ())
             }

@@ -15,18 +15,22 @@ import hashlib
 import io
 import os
 import re
+import shutil
+import sqlite3
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import IO, NamedTuple
 
 import msgspec
 
 from soundfix.cluster.backup.backups import BACKUP_MARK_FILE, back_up
-from soundfix.cluster.backup.places import Listed, Place
+from soundfix.cluster.backup.places import Listed, Place, open_place
 from soundfix.cluster.backup.stopped import local_folders
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
+from soundfix.cluster.files.settings import SETTINGS_FILE, BackupSettings, load_settings
+from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.model.errors import InputError
 from soundfix.store.archive.checks import is_sqlite_file_sound
 from soundfix.store.disk import replacing
@@ -56,6 +60,23 @@ class _Name(NamedTuple):
     id: str
 
 
+def store_and_prune(
+    pipe: Connection, backups: BackupSettings, site_dir: Path, name: str, folder: Path, ids: list[str]
+) -> None:
+    """For a `Helper`. Send the new backup's address or None, the ids that are left, and any failure."""
+    use_spare_time()
+    stored, cause, staged = None, "", folder / ids[-1]
+    try:
+        if not staged.exists():
+            shutil.rmtree(folder, ignore_errors=True)
+        key = store_backup(place := open_place(backups, site_dir), site_dir, name, staged, ids[-1])
+        stored = f"{place.url}/{key}"
+        ids = prune(place, key, ids, backups.keep)
+    except (OSError, InputError, ArchiveDamaged, sqlite3.Error) as error:
+        cause = str(error)
+    pipe.send((stored, ids, cause))
+
+
 def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, backup_id: str) -> str:
     """Back a node up, and return the manifest's key. With the same `staged` file, a later call resumes."""
     settings = load_settings(site_dir / SETTINGS_FILE)
@@ -74,10 +95,15 @@ def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, b
         if last.versions.get(piece := key.removeprefix(history), each.version) == each.version
     }
 
+    def is_intact(piece: str, data: bytes) -> bool:
+        """For one from an unfinished upload. Most stores' versions are MD5s, which saves reading it."""
+        md5 = hashlib.md5(data, usedforsecurity=False).hexdigest()
+        return md5 in sound[piece].version or place.get(history + piece) == data
+
     def send(file: IO[bytes]) -> list[str]:
         pieces = []
         for piece, data in _pieces_of(file):
-            if piece not in sound or sound[piece].size != len(data):
+            if not (piece in sound and (piece in last.versions or is_intact(piece, data))):
                 place.put(history + piece, data)
             pieces.append(piece)
         return pieces
