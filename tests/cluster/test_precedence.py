@@ -6,6 +6,7 @@ import pytest
 
 from soundfix.cluster.roles import old_debts
 from soundfix.cluster.roles.calibration.precedence import Precedence
+from soundfix.cluster.roles.spare_cpus import Allowance
 from soundfix.store.schema.records import Usage
 
 
@@ -56,3 +57,16 @@ def test_old_debts_wait_for_a_first_map_although_processors_are_left_idle(monkey
     monkeypatch.setattr(old_debts.time, "monotonic", lambda: 1.0)
     assert old_debts.must_hold_old_debts(presence, None, usages, node_of([0, 0.95, 0.95]))
     assert not old_debts.must_hold_old_debts(presence, None, usages, node_of([0.95, 0.95, 0.95]))
+
+
+def test_a_first_map_may_use_every_processor_but_a_district_that_is_taken_over_may_not():
+    allowance, starting, taking = Allowance(4), node_of([0, 0.95]), node_of([0.95, 0.95, 0.95])
+    taking.begin(3, 0.0)
+    for precedence, is_late, expected in (
+        (starting, False, [4]),
+        (taking, False, [2]),
+        (starting, True, [0, 1]),
+    ):
+        for _ in range(3):
+            allowance.look(1.0, 1.0, 0.5, is_late, precedence.cpu_share(5.0))
+        assert allowance.num_cpus in expected

@@ -39,7 +39,7 @@ def test_it_pauses_while_the_node_itself_is_behind():
 def test_districts_that_lack_their_first_maps_keep_half_of_the_processors_unless_the_cores_starve():
     allowance, found = Allowance(4), []
     for waited in (1.0, 1.0, 1.0, 1.0, 2.0, 2.0, 1.0):
-        allowance.look(1.0, 1.5, waited, is_mapping=True)
+        allowance.look(1.0, 1.5, waited, mapping_share=0.5)
         found.append(allowance.num_cpus)
     assert found == [3, 2, 2, 2, 1, 0, 2]
 

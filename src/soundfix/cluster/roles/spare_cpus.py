@@ -28,7 +28,7 @@ _BUSY_CORES = 0.3  # Cores that take less than this are hardly delayed.
 _CROWDED, _STARVED, _CALM = 0.25, 0.6, 0.12
 _CALM_S = 15.0
 _WORKING_CORES = 0.6  # Beside cores that take more, the background has only the processors that are to spare.
-_MAPPING_STARVED = 1.0  # Up to this share, districts that lack their first maps keep half of the processors.
+_MAPPING_STARVED = 1.0  # Up to this share, districts that lack their first maps keep their processors.
 # A core that sleeps for over this share of its time, as in a cold start, is delayed only by milliseconds.
 _PRESSED_SHARE = 0.5
 # Live work is never left more processors than the cores use, with this margin and these for the node.
@@ -49,9 +49,12 @@ class Allowance:
         ran_s: float,
         waited_s: float,
         is_node_late: bool = False,
-        is_mapping: bool = False,
+        mapping_share: float = 0.0,
     ) -> None:
-        """Take the time for which the cores, all together, have run and have waited for a processor."""
+        """Take the time for which the cores, all together, have run and have waited for a processor.
+
+        `mapping_share` of the processors are wanted by districts that lack their first maps.
+        """
         # On a large machine, other programs are the cause of any wait.
         free = self._all - math.ceil(_MARGIN * ran_s / span_s + _SERVING_CPUS)
         waiting = waited_s / ran_s if ran_s > _BUSY_CORES * span_s else 0.0
@@ -63,12 +66,12 @@ class Allowance:
             self.num_cpus = max(self.num_cpus - 1, free, 1)
         self.num_cpus = max(self.num_cpus, free if free > 1 else 0)
         # Ground with no map has no live sounds at all, so it comes before the others' milliseconds.
-        if is_mapping and not is_node_late and waiting <= _MAPPING_STARVED:
-            self.num_cpus = max(self.num_cpus, self._all // 2)
+        if not is_node_late and waiting <= _MAPPING_STARVED:
+            self.num_cpus = max(self.num_cpus, int(mapping_share * self._all))
         if self._calm_s >= _CALM_S:
             self.num_cpus, self._calm_s = min(self.num_cpus + 1, self._all), 0.0
         # The node's waits are not measured, and each try of one processor more would make some sounds late.
-        if ran_s > _WORKING_CORES * span_s and not is_mapping:
+        if ran_s > _WORKING_CORES * span_s and not mapping_share:
             self.num_cpus = min(self.num_cpus, max(free, 1))
 
 
@@ -77,8 +80,8 @@ class SpareCpus:
 
     def __init__(self) -> None:
         self.is_node_late: Callable[[float], bool] = lambda _: False
-        self.is_mapping: Callable[[float], bool] = lambda _: False
-        """Says whether districts lack their first maps. Both are given the monotonic time."""
+        self.mapping_share: Callable[[float], float] = lambda _: 0.0
+        """As in `Allowance.look`. Both are given the monotonic time."""
         self._file = os.memfd_create("spare-cpus")
         os.pwrite(self._file, b"\0", 0)
         os.environ[_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._file}"
@@ -93,7 +96,7 @@ class SpareCpus:
             both = times_s.keys() & before.keys()
             each_s = [(times_s[pid][0] - before[pid][0], times_s[pid][1] - before[pid][1]) for pid in both]
             ran_s, waited_s = sum(ran for ran, _ in each_s), harmful_wait_s(span_s, each_s)
-            allowance.look(span_s, ran_s, waited_s, self.is_node_late(looked_s), self.is_mapping(looked_s))
+            allowance.look(span_s, ran_s, waited_s, self.is_node_late(looked_s), self.mapping_share(looked_s))
             left = min(num_cpus - allowance.num_cpus, _PAUSE - 1) if allowance.num_cpus else _PAUSE
             os.pwrite(self._file, bytes([left]), 0)
             looked_s, before = looked_s + span_s, times_s
