@@ -16,7 +16,14 @@ from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.membership import Majority
 from tests.support.cluster.logs import assert_kept, until_waiting, write
 from tests.support.cluster.lost_replicas import go_on_without
-from tests.support.cluster.members import cut_power, majority_of, member_urls, until_members, writing
+from tests.support.cluster.members import (
+    cut_power,
+    hang_after,
+    majority_of,
+    member_urls,
+    until_members,
+    writing,
+)
 
 SOON = {"take_vote_after_s": 1.0}
 
@@ -295,17 +302,10 @@ def test_a_power_cut_after_any_step_of_taking_or_returning_a_vote_loses_nothing_
     check, monkeypatch, step
 ):
     async def test(cluster):
-        reached, do = asyncio.Event(), getattr(Majority, step)
-
-        async def do_and_hang(*arguments):
-            await do(*arguments)
-            reached.set()
-            await asyncio.Event().wait()
-
         await write(cluster, "n2", b"first")
         put_back = cluster.copy_disk("n2")
         with monkeypatch.context() as hanging:
-            hanging.setattr(Majority, step, do_and_hang)
+            reached = hang_after(hanging, step)
             async with writing(cluster, "n1") as acknowledged:
                 await cluster.kill("n3")
                 if step in ("add_learner", "promote"):

@@ -11,7 +11,7 @@ from soundfix.cluster.quorum.membership import Majority
 from soundfix.cluster.quorum.standby import Standby
 from tests.support.cluster.logs import assert_kept, until_waiting, write
 from tests.support.cluster.lost_replicas import go_on_without, pretend
-from tests.support.cluster.members import cut_power, member_urls, until_members, writing
+from tests.support.cluster.members import cut_power, hang_after, member_urls, until_members, writing
 
 SOON = {"take_vote_after_s": 1.0}
 
@@ -155,17 +155,10 @@ def test_a_power_cut_after_any_step_of_a_replacement_loses_nothing_though_a_disk
     check, monkeypatch, step
 ):
     async def test(cluster):
-        reached, do = asyncio.Event(), getattr(Majority, step)
-
-        async def do_and_hang(*arguments):
-            await do(*arguments)
-            reached.set()
-            await asyncio.Event().wait()
-
         await write(cluster, "n2", b"first")
         put_back = cluster.copy_disk("n2")
         with monkeypatch.context() as hanging:
-            hanging.setattr(Majority, step, do_and_hang)
+            reached = hang_after(hanging, step)
             async with writing(cluster, "n1") as acknowledged:
                 await cluster.kill("n3")
                 await reached.wait()

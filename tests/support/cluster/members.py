@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from soundfix.cluster.files.keys import any_identity
 from soundfix.cluster.ports import private_ports
 from soundfix.cluster.quorum.etcd_member import raft_url
-from soundfix.cluster.quorum.membership import connect, find_majority
+from soundfix.cluster.quorum.membership import Majority, connect, find_majority
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from tests.support.cluster.logs import append_all
@@ -74,3 +74,16 @@ async def majority_of(cluster, name):
 async def cut_power(cluster, *back):
     await cluster.kill(*cluster.backings)
     await cluster.start(*back)
+
+
+def hang_after(monkeypatch, step):
+    """Whoever takes this step of `Majority` goes no further. Returns the event of its being taken."""
+    reached, do = asyncio.Event(), getattr(Majority, step)
+
+    async def do_and_hang(*arguments):
+        await do(*arguments)
+        reached.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(Majority, step, do_and_hang)
+    return reached
