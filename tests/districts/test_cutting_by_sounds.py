@@ -65,6 +65,17 @@ def test_gateways_give_compact_districts_however_the_searches_are_shared(park, m
     assert are_alike(plan, last_plan(park, 110, run_searches=elsewhere))
 
 
+def test_no_search_of_a_vast_site_grows_with_it(park, monkeypatch):
+    def noting(searches):
+        sizes.extend(len(each.sought) + len(each.among) for each in searches if not len(each.groups))
+        return park.run_searches(searches)
+
+    sizes = []
+    monkeypatch.setattr(screening, "_ARRAYS_A_SEARCH", NUM_ARRAYS // 50)
+    assert_well_cut(last_plan(park, 110, run_searches=noting), park)
+    assert sizes[0] < NUM_ARRAYS / 16 + 2 * screening._ARRAYS_A_SEARCH
+
+
 def test_a_starting_sites_first_margins_cover_most_borders_and_do_not_grow(park):
     _, *plans = (plan for plan in plans_of(park, 290).values() if plan.margins)
     first, last = judged(plans[0], park.xy_m), judged(plans[-1], park.xy_m)

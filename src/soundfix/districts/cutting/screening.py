@@ -33,7 +33,7 @@ _FALSE_RATE = 0.003  # of the fits of false partners, which pass for edges
 _LEAST_NATS = 17.0  # No site's decoys have asked for less, and a small pool has too few of them to tell.
 _SURE_NATS = 6.0  # So much more evidence makes a false edge about a hundred times rarer.
 _ARRAYS_A_SEARCH = 5000  # A search then takes a few seconds.
-_MOST_SEARCHES = 16  # Each must read the pivots again.
+_MOST_SHARES = _PARTNERS  # Each gives a pivot at least one partner.
 # Seconds of one core, as bench/cutting.py measures them.
 _STREAM_S = 2e-4
 _PAIR_S = 2e-8
@@ -103,12 +103,17 @@ class Screen:
     def _seek_everywhere(self, pivots: Ints, depth: int, num_sides: int) -> None:
         """Each search has a scattered share of the site, and so about that share of each pivot's partners."""
         num_arrays, num_partners = len(self._hints), depth * _PARTNERS
-        count, num_decoys = _count_searches(num_arrays), _DECOY_FITS // num_partners
+        wanted = _count_searches(num_arrays)
+        # A power of two divides the partners. Beyond the most shares, the pivots are divided as well.
+        count = min(2 ** math.floor(math.log2(wanted)), _MOST_SHARES)
+        batches = np.array_split(pivots, min(wanted // count, math.ceil(len(pivots) / _ARRAYS_A_SEARCH)))
+        num_decoys = _DECOY_FITS // num_partners // len(batches)
         shares = (np.arange(first, num_arrays, count) for first in range(count))
         found = self._ask(
             [
-                Search(*self._of(pivots), among, num_partners // count, num_sides, num_decoys)
+                Search(*self._of(some), among, num_partners // count, num_sides, num_decoys)
                 for among in shares
+                for some in batches
             ]
         )
         self.work_s += _PAIR_S * num_sides * len(pivots) * num_arrays
@@ -156,5 +161,5 @@ class Screen:
 
 
 def _count_searches(num_arrays: int) -> int:
-    """Return how many searches share so many arrays. It is a power of two, which divides the partners."""
-    return int(min(2 ** math.floor(math.log2(max(num_arrays / _ARRAYS_A_SEARCH, 1))), _MOST_SEARCHES))
+    """Return how many searches share so many arrays."""
+    return max(int(num_arrays) // _ARRAYS_A_SEARCH, 1)
