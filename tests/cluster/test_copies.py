@@ -362,7 +362,7 @@ def test_a_node_starts_without_reading_all_of_a_withdrawn_tokens_copies(cluster,
 def test_a_new_leader_owes_only_the_newest_copies_unless_older_ones_have_come(late_id, owed_from):
     def owed(progress, spared):
         withdrawals = Withdrawals(
-            None, SimpleNamespace(dealer=SimpleNamespace(bookmark=object)), None, None, progress
+            None, SimpleNamespace(transactor=SimpleNamespace(bookmark=object)), None, None, progress
         )
         withdrawals.take([Withdrawn("w", "sender", 1, 0.0, math.inf, 0, spared=bytes(spared))], 10**6)
         return list(withdrawals.newly_spared(10**6)), withdrawals.progress
