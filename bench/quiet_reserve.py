@@ -1,7 +1,7 @@
 """What a large, silent site costs, from only phone fixes and heartbeats, and how soon it locates a shot.
 
-    python -m bench.quiet_reserve run --arrays 20000 --nodes 1
-    python -m bench.quiet_reserve run --arrays 260000 --nodes 3
+    python -m bench.quiet_reserve FOLDER --arrays 20000 --nodes 1
+    python -m bench.quiet_reserve FOLDER --arrays 260000 --nodes 3
 
 Each gateway keeps a connection. Once every array has been heard and the site has settled, its costs are
 counted through a silence. Then come shots, each the first that its ground has ever heard.
@@ -24,6 +24,7 @@ import uvloop
 from bench.live import Cluster
 from bench.park import record, timeline
 from bench.park.usage import processes_of
+from bench.ports import lay_out
 from soundfix.cluster.tasks import running
 from soundfix.model.location import Location
 from soundfix.simulator.districts import Districts
@@ -186,6 +187,7 @@ def main():
     options.shots_from = options.heartbeat_s + options.settling + options.silence
     stage, delivered = make_world(options)
     options.folder.mkdir(parents=True)
+    lay_out(options.folder / "cluster", options.nodes)
     with contextlib.ExitStack() as laying_out:
         cluster = Cluster(options.folder, options.nodes, laying_out)
     with contextlib.ExitStack() as stack:

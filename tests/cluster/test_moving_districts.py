@@ -114,9 +114,10 @@ def replan(site, num_arrays):
 
 def test_a_tied_array_that_is_housed_after_its_only_report_gets_its_place(site):
     tie_and_cut(site, 15)
+    site.store.submit([Report(array="a0", boot=1, seq=1, time=START_S + 1.7, kind="heartbeat")], START_S + 2)
     assert len(site.placements_at(60)) == 15
     replan(site, NUM_ARRAYS)
-    assert len(site.placements_at(200)) == NUM_ARRAYS
+    assert len(site.placements_at(200)) == len(site.found.clocks) == NUM_ARRAYS
 
 
 def test_a_plan_that_leaves_a_district_as_it_was_costs_it_no_new_pieces(site, monkeypatch):

@@ -138,8 +138,7 @@ class Calibrator:
     def observe(self, reports: Table) -> Table:
         """Take `REPORT` rows, without repeats and in order of id. Return them as far as they can be used.
 
-        Those of an array that it has never been given may be older than the last that it has taken. They are
-        not returned.
+        Those of an array that it has never been given may be older than the last that it has taken.
         """
         index = self._roster.arrays.index
         tied = np.array([index[name] for name in self._tied if name in index], np.int64)
@@ -153,7 +152,7 @@ class Calibrator:
         self._reboots.silences.observe(reports)
         self._unpadded.observe(reports)
         self._intake.observe(reports := self._coarse.muted(reports, self._working_map.arrays))
-        return reports[num_past:]
+        return reports
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""

@@ -112,7 +112,7 @@ class EstimatedMap:
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
         if len(reports):
-            self._waiting.update(self._receipts.observe(reports))
+            self.take_receipts(reports)
             self._waiting.update(np.intersect1d(reports["array"], self._queued).tolist())
             self._detecting.update(reports["array"][reports["kind"] != HEARTBEAT_KIND].tolist())
             self._shared_names.observe(reports)
@@ -120,7 +120,11 @@ class EstimatedMap:
             self._estimator.detections.observe(self._hand.read_reports(reports))
             if not self._receipts.true_clocks:
                 self._absences.observe(self._hand.read_reports(reports))
-            self._has_reports = True
+
+    def take_receipts(self, reports: Table) -> None:
+        """Learn only clocks from some reports. Those of a new array may be older than others that it has."""
+        self._waiting.update(self._receipts.observe(reports))
+        self._has_reports = True
 
     def update(self, now_s: float, effort: Effort) -> Calibration | None:
         """Return a new calibration, if one is worth its epoch."""

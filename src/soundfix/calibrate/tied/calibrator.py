@@ -98,9 +98,15 @@ class SiteCalibrator:
         """When the two steps' share of the tied arrays was last ample or changing, and what it then was."""
 
     def observe(self, reports: Table) -> None:
-        """Take `REPORT` rows, without repeats and in order of id."""
-        self._traffic.observe(reports := self._calibrator.observe(self._torn_times.mended(reports)))
+        """Take `REPORT` rows, without repeats and in order of id. Those of a new array may be of the past."""
+        reports = self._calibrator.observe(self._torn_times.mended(reports))
+        past, reports = np.split(reports, [int(np.sum(reports["id"] < self._traffic.next_id))])
+        self._traffic.observe(reports)
         if self._estimator:
+            # Without these, an array would have no clock until its next report. Their ages are unchecked.
+            if len(past := past.compress(past["age_s"] == 0)):
+                self._traffic.heard.update(past["array"].tolist())
+                self._estimator.take_receipts(past)
             self._estimator.observe(reports)
             self._contest.observe(reports)
 
