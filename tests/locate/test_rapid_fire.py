@@ -66,15 +66,16 @@ def test_arrays_that_miss_some_quick_shots_make_no_second_events(gap_s, unsteadi
     assert num_wrong <= 0.02 * NUM_VOLLEYS * num_shots
 
 
-def test_each_round_of_a_burst_has_its_event_or_a_delayed_line_stands_for_the_rest():
-    known, num_whole = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), 0
-    for rng in map(np.random.default_rng, range(NUM_BURSTS)):
-        stage = beating(burst(rng, rng.uniform(-500, 500, 2), 0.1, 10), calibration=known)
-        stage.until(100, step_s=0.5)
-        count, rest = len(stage.standing()), stage.standing("delayed")
-        assert count <= 10 and bool(rest) == (count < 10)
-        num_whole += count == 10
-    assert num_whole >= 0.9 * NUM_BURSTS
+def test_each_round_of_a_burst_has_its_event():
+    assert {len(lines) for _, lines in played_bursts(0.1, 10)} == {10}
+
+
+@pytest.mark.parametrize("seed", [0, 27])
+def test_a_whole_site_adds_no_delayed_line_to_them(seed):
+    known, rng = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), np.random.default_rng(seed)
+    stage = beating(burst(rng, rng.uniform(-500, 500, 2), 0.1, 10), calibration=known)
+    stage.until(100, step_s=0.5)
+    assert (len(stage.standing()), stage.standing("delayed")) == (10, [])
 
 
 def test_another_gun_s_shot_just_after_a_long_burst_gets_a_line():

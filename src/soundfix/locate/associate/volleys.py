@@ -7,8 +7,8 @@ shots fit a place that is hundreds of metres out. An array that heard only one o
 vague fix that rests mostly on such arrays gets no line.
 
 The rounds of automatic fire all have one gap, so each is timed from its array's first round instead. An
-array that missed the first rounds has too short a time, which counts against it only where clocks could
-mistake one such round for the other.
+array that missed the first rounds has too short a time, which bars it only where clocks could mistake one
+such round for the other.
 """
 
 import math
@@ -27,6 +27,7 @@ _SHORTEST_GAP_S = 0.1  # A report that comes sooner is an echo, or follows a bul
 _LONGEST_GAP_S = 3.0
 _RAPID_GAP_S = 0.35  # Automatic fire has shorter gaps than this, even where an array misses a round.
 _ROUND_GAP_S = 0.22  # A burst has reports that are nearer than this, which few fingers manage.
+_MACHINE_GAP_S = 0.15  # Vague clocks do not tell apart rounds that are nearer than this.
 _BURST_PAUSE_S = 1.0  # An array keeps its count through missed rounds for this long.
 _CONFUSED_S = 0.17  # Even vague clocks tell rounds apart that are further from each other than this.
 _CADENCE_REPORTS = 8  # Other reports with the same gap are sought among so many of the last.
@@ -46,6 +47,7 @@ _FEWEST_IN_STEP = 4  # Neither thunder nor an engine gives so many arrays one ga
 _SAME_ODDS = 2.0
 _LONGER_ODDS = 0.2
 _SHORTER_ODDS = 0.01
+_BEGAN_LATE_ODDS = 0.2  # The same if it is a round whose array would have had to miss the first few.
 
 
 @kernel
@@ -83,6 +85,22 @@ def note_rounds(memory: Memory, new: Record) -> None:
                 heard["burst_s"] = max(heard["burst_s"], other["burst_s"] + gap_s)
                 other["is_round"] |= other["burst_s"] > 0 and gap_s < _ROUND_GAP_S
                 heard["is_round"] |= other["is_round"]
+    # Only a third report shows that a gap too short for another shot was no echo's.
+    for place in heard_between(listener, new["time_s"] - _BURST_PAUSE_S, math.inf):
+        heard = at(memory.heard, listener["heard"][place % RECENT])
+        if heard["is_round"]:
+            heard["gap_s"] = min(heard["gap_s"], _round_gap_s(memory, heard))
+
+
+@kernel
+def _round_gap_s(memory: Memory, heard: Record) -> float:
+    """Return the time since the last report that may be an earlier round, or infinity."""
+    listener, time_s, gap_s = memory.listeners[heard["array"]], heard["time_s"], math.inf
+    for place in heard_between(listener, time_s - _BURST_PAUSE_S, time_s - FASTEST_FIRE_S):
+        other = at(memory.heard, listener["heard"][place % RECENT])
+        if _may_be_two_rounds(heard, other):
+            gap_s = time_s - other["time_s"]
+    return gap_s
 
 
 @kernel
@@ -116,26 +134,30 @@ def _began_late(track: Record, gap_s: float) -> bool:
 @kernel
 def is_later_round(memory: Memory, heard: Record) -> bool:
     """Return whether a report follows another as in rapid fire, and so is no sign of any other noise."""
-    if heard["kind"] != GUNSHOT_KIND or heard["toward_z"] > _ALOFT_SINE or not _keeps_cadence(memory, heard):
+    if heard["kind"] != GUNSHOT_KIND or heard["toward_z"] > _ALOFT_SINE or heard["gap_s"] == _UNJUDGED:
         return False
-    listener = memory.listeners[heard["array"]]
-    for place in heard_between(listener, heard["time_s"] - _RAPID_GAP_S, heard["time_s"]):
+    listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
+    for place in heard_between(listener, time_s - _RAPID_GAP_S, time_s - FASTEST_FIRE_S):
         other = at(memory.heard, listener["heard"][place % RECENT])
         is_unlike = other["kind"] != GUNSHOT_KIND or abs(heard["cues"][1] - other["cues"][1]) > _ROUNDS_DB
-        if not is_unlike and may_be_two_shots(heard, other):
+        if (
+            not is_unlike
+            and _point_alike(heard, other)
+            and _keeps_cadence(memory, heard, time_s - other["time_s"])
+        ):
             return True
     return False
 
 
 @kernel
-def _keeps_cadence(memory: Memory, heard: Record) -> bool:
-    """Return whether a report has a short gap that another has just had, as thunder's seldom do."""
-    count = 0
-    if _UNJUDGED < heard["gap_s"] < _RAPID_GAP_S:
-        for serial in range(heard["serial"] - _CADENCE_REPORTS, heard["serial"]):
-            other = at(memory.heard, serial)
-            count += other["kind"] == GUNSHOT_KIND and abs(other["gap_s"] - heard["gap_s"]) < _GAP_SLACK_S
-    return count > 0
+def _keeps_cadence(memory: Memory, heard: Record, gap_s: float) -> bool:
+    """Return whether another report has just had a report's gap, as thunder's seldom do."""
+    for serial in range(heard["serial"] - _CADENCE_REPORTS, heard["serial"]):
+        other = at(memory.heard, serial)
+        misfit_s = min(abs(other["gap_s"] - gap_s), abs(other["burst_s"] - gap_s))
+        if other["kind"] == GUNSHOT_KIND and misfit_s < _GAP_SLACK_S:
+            return True
+    return False
 
 
 @kernel
@@ -322,7 +344,8 @@ def gap_odds(track: Record, heard: Record) -> float:
         return 1.0
     same = _is_same(track, gap_s)
     if not same and _began_late(track, gap_s):
-        return 1.0
+        # At no cost, a track at a wrong place would take from each array whichever round fitted there.
+        return _BEGAN_LATE_ODDS if heard["gap_s"] < _MACHINE_GAP_S and not heard["aimed"] else 1.0
     if not same and (gap_s < own_s or (track["of_rounds"] and heard["is_round"])):
         return _SHORTER_ODDS
     # Neighbours miss the same shots. With bearings, those reports would make a second track of their own.
