@@ -21,7 +21,7 @@ These verdicts come from reading each change. The last six rows are a second rea
 
 | Test | The change | What the check found |
 |---|---|---|
-| `test_rapid_fire`, each round of a burst | An expected failure asked for ten located events in all 40 bursts. It now asks that of 90%, and for a `delayed` line exactly when there are fewer. | It is weaker on locating, and the old demand has no test. It is new that the rest must have a line, and that the test must pass. |
+| `test_rapid_fire`, each round of a burst | An expected failure asked for ten located events in all 40 bursts. For a while it asked that of 90%. | It asks it of all 40 again, and passes. |
 | `test_rounding` | It tries three draws, where it tried one. | The limit is the same. It is an expected failure, so one bad draw now satisfies it, and a fix must hold for all three. |
 | `test_spare_cpus`, giving up processors | The cores run for 0.54, where they ran for 1.5. Shares of waiting and expected steps are the same. | It is as strict for light cores. Busy ones now follow another rule, which has its own test. |
 | `test_open_waits`, a frozen plan | The open bug became a passing test in `test_epochs`, with a restart. | It is as strict for a district that is no heir. For an heir it asserts that the plan still waits, so no test calls that wait a bug. |

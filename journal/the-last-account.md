@@ -95,3 +95,48 @@ So a faint second gun that shares so few arrays with the first gives the reports
 - Two guns 70 m and 0.1 s apart, among detectors whose long dead time is neither stated nor learned, give one line. The leftovers are within 0.1 s of its arrivals.
 - A `delayed` event stands for all the rounds that were left over, so the count is a least one.
 - On a site of over ten detections a second, nothing is sought beside a located shot.
+
+## A third pass
+
+| What went wrong | Cause | Remedy |
+|---|---|---|
+| With no ties, a shot got no line among over 40 located ones, kilometres away. Some were lost among fewer. | Only ties gave places, so every array was every other's neighbour. The limit of 40 only showed it. | `Places` takes distances from an untied map. The scan for shots in noise gains them too. |
+| A shot that all 14 arrays of an island heard passed for thunder. | "It fills the site" held for any size of site. | That takes over 20 hearers. |
+| A shot of four or five hearers got no line on a silent site with no places. | So few labels cannot rule out the start of a shower. | Twelve seconds of silence after it do. |
+| Shots among saws got no line. | The saws' rate of wrong labels was judged from 18 s, and the bar was set for a drizzle. | The background's last minutes count too, and the bar is 1e-6. |
+| Loud shots in noise got no line, at log odds of 30 to 80. | The first search took shot and noise together for thunder, and that vetoed the scan. | The veto is gone. The scan has its own tests for thunder. |
+| Bursts that were found got no line. | The limit on alerts put them off. A second search, with less background, did not find them again. | They are kept until their turn. |
+
+Each of these was tried alone, with the search alone and no places, on seeds 11 to 20. The figures are shots with no line.
+
+| Change | Saws, of 119 | Pairs, of 224 | Thunder, of 120 | A drifting storm, of 120 |
+|---|---|---|---|---|
+| None | 4 | 4 | 45 | 38 |
+| The longer background; with the lower bar | 2; 1 | 4 | 45 | 38 |
+| Silence after few hearers | | 1 | | |
+| No veto | 4 | 4 | 32 | 30 |
+
+These are all the changes together on new seeds, 101 to 108 with no places and 101 to 106 with them. Each cell is before and after.
+
+| Noise | No places, of about 96 | With places, of about 72 |
+|---|---|---|
+| Saws | 2, 2 | 10, 2 |
+| Thin chorus | 20, 17 | 14, 1 |
+| Drizzle | 57, 55 | 22, 18 |
+| Thunder | 25, 21 | 16, 14 |
+| A drifting storm | 19, 12 | 13, 7 |
+| Motorbikes and a helicopter, of twice as many | 6, 6 | 8, 3 |
+| Rain; a full chorus | 44, 44; 56, 56 | 30, 30; 18, 18 |
+
+Both versions made two false lines, in one drifting storm. Places made the scan cost an untied site a fifth more at peak, and twice as much off it. So it now skips ground where known bangs have most of the detections.
+The searches then took 0.18 to 0.24 s where they took 0.33 to 0.37, on 400 arrays for two minutes of peak.
+
+| Option that lost | Why |
+|---|---|
+| A bar of 1e-3 on the start of a surge, at the last look | Four of six abrupt showers got a line. |
+| Four sizes of shot in the scan with no places | It found 2 more of about 1,400 shots, and made a false line in a chorus. |
+| Trying only the places that have four hearers near | Nearly all have, so it saved nothing. |
+
+**Two histories with one input.** Where nothing places the arrays, a shot in drizzle is a dozen more reports of "shots" in two seconds, from any arrays and any sides.
+The drizzle gives ten in that time, and can give those very reports. No rule can tell the two apart, and one that wrote a line would write many in each shower.
+Four or five reports among a saw's wrong labels are the same: their chance was 1e-5 a try, which is about twice in a week of sawing.

@@ -61,6 +61,10 @@ Counts alone took any loud bang labelled `other` for a peal, and doubted the nex
 On a live province, false peals then stalled cores for 0.5 to 3.6 s, some 20 s after traffic began. We did not trace them. A part that loses ground hears its arrays fall silent, which fits,
 so any change of ground now restarts the count. Ground with over three located bangs in a step has no peal of labels either. A storm's last peals are in the checkpoint.
 
+False peals were still thought rare, and a thing of busy parts. They came most on ground between quiet and busy: six `offpeak` worlds of 1,000 arrays and 25 minutes had 90.
+A bang explained nothing unless one of its signs in that cell and step was within 300 m of it, and its echoes counted against it. Now it need only lie among the arrays, or be sharp and within earshot of them, and it explains 0.7 s of echoes.
+With true bangs for located ones, the two of those worlds that had not served for tuning went from 37 false peals to none. In a whole site of 800 arrays, the lines that said `thunder` fell from 182 of 12,378 to none.
+
 Every real shot of a storm says that it may be thunder, which was 28 of 28. Telling the plain ones apart is what the locator's vetoes already try.
 
 ### Weak lines

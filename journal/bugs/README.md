@@ -81,20 +81,19 @@ has the limits of the design, of which some are here too because they have such 
 | [Two saws](../../docs/internals/locating.md#other-sources) under about 60 m apart are one incident, and a vehicle that is out of hearing for 30 s gets a new one. A saw inside a busy camp gets only a `delayed` line. | `locate/test_shortfalls.py::test_two_saws_60_m_apart_are_each_located`<br>`site/test_grouping.py::test_a_vehicle_that_was_out_of_hearing_for_a_minute_carries_on_its_incident`<br>`locate/test_mistaken_sounds.py::test_a_saw_that_runs_inside_a_busy_camp_is_located` |
 | A busy site's first bullet can get a line 200 m from the muzzle, if only three arrays report it and they hear only its crack. | `locate/test_cracks.py::test_lines_made_of_the_only_three_cracks_of_a_sites_first_bullet_hold_the_muzzle` |
 | On a new quiet site, a faint second gun that fires within a second of the first can pass for its echoes, and get no line. That is about one in 25. | `locate/test_tails.py::test_a_second_gun_is_located` |
-| A shot that only arrays with a backlog heard may get no line if it cannot be located, and came within seconds of a saw, of a `delayed` event, or of more than two incidents. | None |
+| A shot that only arrays with a backlog heard may get no line if it cannot be located, and came within seconds of a `delayed` shot, or of more than two incidents. | None |
 | Detectors that fire twice give about one shot in 30 a spare `delayed` event, and rifles one in 45. Most of those say `may_repeat`. | None |
 | In a backlog, a step of some clocks that is as long as a volley's gaps can add a shot to that volley. | `site/test_copies.py::test_a_step_that_is_as_long_as_a_volley_s_gaps_adds_no_shot_to_it` |
 | In a quiet forest, a queued sound from arrays that have all rebooted can get a wrong `time`. So can the first sound after all clocks step back. Their bounds hold the true time. | `calibrate/test_lone_sounds.py::test_the_first_sound_after_a_step_is_read_rightly_and_so_is_the_past`<br>`calibrate/test_lone_sounds.py::test_a_queued_sound_from_arrays_that_have_rebooted_keeps_its_time` |
 | A quiet site whose clocks all run [0.5% fast](fast-sample-clock-loses-shots.md) locates almost nothing. A rate that is within 700 ppm works. | `calibrate/test_time_slots.py::test_a_shot_is_located_although_every_clock_runs_half_a_percent_fast` |
-| On a quiet site, a bang that cannot be located, and that a quarter of the arrays of a 2.5 km square call neither a shot nor a saw, passes for a peal. The real shots of the next ten minutes then say that they may be thunder. Their alerts do not wait. | None |
+| On a quiet site, a bang that cannot be located, and that a quarter of the arrays of a 2.5 km square call neither a shot nor a saw, passes for a peal. The real shots of the next ten minutes then say that they may be thunder. Their alerts do not wait. | `site/test_doubts.py::test_nor_is_a_bang_that_cannot_be_located` |
 | On a quiet site whose arrays have few headings yet, a rifle's cracks pull about one fix in 40 out of its ellipse. | None |
 | A thin dawn chorus on a new quiet site now and then gives a line of kind `other`, with no doubt and no alert. Those that a second look finds say that they may be noise. | `site/test_quiet_conditions.py::test_a_hard_first_day_keeps_every_limit` |
-| A calm patch of a busy site can pass for a peal of thunder. Its bangs then say that they may be thunder for ten minutes, as one line in 1,000 did in one run. | None |
-| On a busy site with no ties, a shot that cannot be located may get no `delayed` line while other shots are located, even kilometres away. That is the rule where over 40 events of that moment may be near it. | `site/test_shots_among_many.py::test_it_gets_a_delayed_line` |
+| On a busy site, a shot that cannot be located may get no `delayed` line while other shots are located within 2 km of its arrays, or anywhere if the map has not placed those. That is the rule where they are over 40. | `site/test_shots_among_many.py::test_it_gets_a_delayed_line` |
 | On a new quiet site, saws within about 250 m of each other can share lines that lie between them. Most of those say `several`. | None |
-| On a new quiet site, a shot that is [fired while a saw runs](running-saw-hides-a-shot.md) may get only a `delayed` line. With no map, about one in 45 gets no line, as when it is fired beside the saw itself. Detectors that often call a saw a shot give up to one saw in three a false `delayed` gunshot, if their directions are poor. | `site/test_shot_beside_saw.py::test_a_faint_shot_at_the_saw_itself_gets_a_line` |
+| On a new quiet site, a shot that is [fired while a saw runs](running-saw-hides-a-shot.md) may get only a `delayed` line. With no map, about one in 50 gets no line, as when only four or five arrays hear it, or it is fired beside the saw itself. Detectors that often call a saw a shot give up to one saw in three a false `delayed` gunshot, if their directions are poor. | `site/test_shot_beside_saw.py::test_a_faint_shot_at_the_saw_itself_gets_a_line`<br>`site/test_shot_beside_saw.py::test_each_shot_gets_a_line_among_more_reports_of_saws_than_a_quiet_site_has` |
 | On a tied map that has heard only a few shots, up to about 4% of [a saw's lines](saw-timers-pass-for-bangs.md) miss. | None |
-| On a new quiet site, [automatic fire](automatic-fire-drowns-itself.md) gives positions for anything from one of its rounds to all, with ellipses of 60 to 290 m. The other rounds share one `delayed` event, but about one round in 50 is in no line of its own. Up to one shot in 25 is doubled if fire by hand is as quick. A burst of 30 rounds takes the locator about 6 s. About one burst in 30 gets only a `delayed` line, and two such can degrade a right map. | None |
+| On a new quiet site, [automatic fire](automatic-fire-drowns-itself.md) gives positions for anything from one of its rounds to all, with ellipses of 60 to 290 m. The other rounds share one `delayed` event, but about one round in 50 is in no line of its own. Up to one shot in 25 is doubled if fire by hand is as quick. A burst of 30 rounds takes the locator about 6 s. About one burst in 30 gets only a `delayed` line, and two such can degrade a right map. | `locate/test_rapid_fire.py::test_so_has_each_of_a_faster_burst` |
 | On a quiet site whose detectors are deaf for a second after a report, about one shot in ten of a [quick volley](deaf-volley-is-merged.md) gets no position, and one in 25 no line. Before those arrays have shared another sound, two of its shots may also be merged. | `site/test_deaf_volleys.py::test_two_shots_stay_two`<br>`site/test_deaf_volleys.py::test_a_shot_that_only_the_far_arrays_were_awake_for_is_located` |
 | On a quiet site, a second gun that is 8 dB fainter or more, and fires within 0.6 s of the first, can pass for detectors that fire twice. | None |
 | On a new quiet site, a volley of rifle shots whose blasts half the detectors drop [can come out as one lasting source](volley-leftovers-become-a-run.md), hours late, and not as shots. | None |
@@ -112,7 +111,7 @@ has the limits of the design, of which some are here too because they have such 
 | A saw that runs steadily is located after about 4 s, since arrays report it only every few seconds. On an uneven site 97 to 99% of bangs come within 2 s, where slow radios set the limit. | `locate/test_shortfalls.py::test_a_running_saw_is_located_within_two_seconds_of_its_start` |
 | A site whose arrays have no headings yet locates few shots in heavy rain or birdsong. | None |
 | Clocks that are [set every minute](often-set-clocks-overload-the-calibrator.md), each time with a new error, give ellipses of 25 to 100 m. Not all of their steps are dated. | None |
-| A shot that cannot be located yet gets a `delayed` line, unless [heavy rain hides it](noise-hides-an-unplaced-shot.md), or its own arrays are busy on a busy site. In drizzle, one such shot in six gets no line with ties, and two in five without. A chorus hides about as many. | `site/test_lost_sounds.py::test_a_shot_gets_a_line_in_rain_though_its_reports_are_on_other_clocks_than_the_drops` |
+| A shot that cannot be located yet gets a `delayed` line, unless [heavy rain hides it](noise-hides-an-unplaced-shot.md), or its own arrays are busy on a busy site. In drizzle, one such shot in four gets no line if ties or a map place its arrays, and half if nothing does. A dawn chorus hides as many, and a thunderstorm one in five. | `site/test_lost_sounds.py::test_a_shot_gets_a_line_in_rain_though_its_reports_are_on_other_clocks_than_the_drops`<br>`site/test_lost_sounds.py::test_a_shot_gets_a_line_in_heavy_rain_with_no_places` |
 | On a new quiet site whose reports have no `level_db`, a dog that barks beside the gun can widen a shot's ellipse. | None |
 | While a withdrawn token goes on sending, a second token's copies of its reports are located late if they are over 1 s behind, and calibrate nothing if over 60 s. Revoke the first. | `cluster/test_copies.py::test_shots_are_located_live_while_a_withdrawn_token_keeps_bringing_them_first` |
 | A replayed recording with no `received` gets no position until neighbours have shared about 20 sounds within six hours, even with ties, unless its clocks are true. | `cli/test_replay_without_receipts.py::test_a_few_sounds_are_located_although_the_starts_are_seconds_out` |

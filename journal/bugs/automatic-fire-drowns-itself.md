@@ -31,3 +31,21 @@ Three of those bursts still degraded their region, and a burst of ten gave about
 - **Options that lost:** The timing alone, without the choice of partners, left more of the fastest bursts unlocated: 13 against 9 in two worlds. With it there were none. Never counting such rounds as strays gained nothing more.
 - **Open:** The later rounds of a long burst can get no event before the arrays have headings. An array that missed the first round is timed one round out. One world was still degraded.
 - **A regression:** This fix [doubled quick fire](quick-fire-is-doubled.md) until it allowed for arrays that miss rounds.
+
+## Bursts that were lost whole, and rounds that stood twice
+
+With the locator alone, 15 of 280 bursts of ten rounds at 600 a minute did not get ten events. Three got none, and eight got up to 13.
+
+- **Causes:** A gap counted only from 0.1 s, which is that very cadence. So half of the second rounds passed for strays, and a few such make a surge on a quiet site. They also passed for first rounds.
+  And a report that was two or more rounds short of its track cost nothing, so a track 50 to 130 m out could take from each array whichever round fitted there.
+- **Fix:** Gaps from 0.05 s count once a third report or another array bears them out. A short report has odds of 0.2 where rounds are under 0.15 s apart (`locate/associate/volleys.py`).
+
+| Change | Bursts with a wrong count, at 600 a minute | Spare events in 1,000 shots at gaps of 0.13 to 0.22 s |
+|---|---|---|
+| None | 9 of 200 | 4 |
+| The short gaps alone | 14 of 200, of which none is lost whole | |
+| With odds of 0.2 at any cadence | 1 of 200 | 8 |
+| With odds of 0.1, and of 4 for the same round | 2 of 200 | 39 |
+| The same, and timing an array from the round that holds its first report | 1 of 120 | |
+| With odds of 0.4 | 1 of 120 | 6 |
+| With odds of 0.2 under 0.15 s, which is kept | 0 of 120 | 4 |

@@ -9,6 +9,7 @@ from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95, Ellipse
 from tests.support.locate.coincidences import NEW
 from tests.support.locate.forest import START_S, changed, hear, numbered, play, sigmas2, standing
+from tests.support.open_bugs import open_bug
 from tests.support.site.lost_sounds import beating
 from tests.support.site.stage import GROVE, Stage, heartbeats
 
@@ -68,6 +69,12 @@ def test_arrays_that_miss_some_quick_shots_make_no_second_events(gap_s, unsteadi
 
 def test_each_round_of_a_burst_has_its_event():
     assert {len(lines) for _, lines in played_bursts(0.1, 10)} == {10}
+
+
+@open_bug("journal/bugs/automatic-fire-drowns-itself.md")
+def test_so_has_each_of_a_faster_burst():
+    known, rng = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), np.random.default_rng(14)
+    assert len(standing(play(Locator(known), burst(rng, rng.uniform(-500, 500, 2), 0.07, 10)))) == 10
 
 
 @pytest.mark.parametrize("seed", [0, 27])

@@ -9,6 +9,7 @@ from soundfix.model.report import OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
 from tests.support.locate.forest import START_S, drone, hear, numbered
+from tests.support.open_bugs import open_bug
 from tests.support.site.stage import GROVE, Stage, heartbeats, held_until, shots
 from tests.support.site.unplaced import NO_MAP, strays, thunder
 
@@ -88,6 +89,13 @@ def test_nor_is_any_other_located_bang_on_calm_ground(x_m, time_s, echo_s):
     for column in ("array_time_s", "received_s"):
         echoes[column] += (echo_s or 0.0) * np.random.default_rng(0).uniform(0.6, 1.3, len(echoes))
     assert set(doubts(played(bang, echoes, shots(120.0), until_s=150))) == {None}
+
+
+@open_bug("With no position, nothing shows that it was on the ground")
+def test_nor_is_a_bang_that_cannot_be_located():
+    bang = shots(60.0, count=20, kind=OTHER_KIND)
+    bang["array_time_s"] -= GROVE.clocks["offset_s"][bang["array"]]
+    assert doubts(played(bang, shots(120.0), calibration=NO_MAP, until_s=150)) == [None]
 
 
 def test_nor_is_a_busy_spell_with_its_echoes():

@@ -248,6 +248,13 @@ def test_a_shot_from_far_outside_a_new_site_gets_no_rough_area_in_drizzle_withou
     assert {line.may_be for line in lines} == {"distant"}
 
 
+@open_bug("journal/the-last-account.md")
+def test_a_shot_gets_a_line_in_heavy_rain_with_no_places():
+    stage = stage_of(rain(30.0, 0, 200), timed_truly(shot(150.0, 16)))
+    stage.until(200, step_s=1.0)
+    assert stage.standing("delayed")
+
+
 def test_an_untied_map_shows_a_shot_in_rain_as_ties_do():
     drops = rain(30.0, 0, 200)
     drops["array_time_s"] += GROVE.clocks["offset_s"][drops["array"]]
