@@ -49,3 +49,6 @@ With the locator alone, 15 of 280 bursts of ten rounds at 600 a minute did not g
 | The same, and timing an array from the round that holds its first report | 1 of 120 | |
 | With odds of 0.4 | 1 of 120 | 6 |
 | With odds of 0.2 under 0.15 s, which is kept | 0 of 120 | 4 |
+
+Whole new sites gained nothing. On eight `burst` worlds of `bench.hard_shots`, 1,080 of 1,233 rounds are located either way, and those with no line of their own went from 27 to 31.
+Of those, 15 are in bursts with as many events as rounds, and 10 beside a `delayed` line. The other 6 had four to seven hearers. Thunder, retriggers and rifles score as before.
