@@ -17,6 +17,7 @@ from typing import Any
 
 import numpy as np
 
+from soundfix.compiler.prefetch import fetch_at
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled, inlined
 from soundfix.model.noise import Noise
@@ -432,6 +433,9 @@ def mended_s(array_time_s: Any, tear_s: Any) -> Any:
     return array_time_s + np.ceil(tear_s - fraction) * (fraction != 0)
 
 
+_AHEAD, _CLOCK_END = 8, CLOCK.itemsize - 1
+
+
 class ClockIndex:
     """Finds the clock that covers each report. Build one for each calibration."""
 
@@ -455,6 +459,11 @@ def _read_clocks(reports: Table, clocks: Table, order: Ints, starts: Ints) -> tu
     rows = np.full(len(reports), NO_ROW, np.int64)
     site_time_s = np.full(len(reports), np.nan)
     for i in range(len(reports)):
+        # A large site's clocks have left the cache since they were last read.
+        coming = reports[min(i + _AHEAD, len(reports) - 1)]["array"]
+        if coming < len(starts) and starts[coming] < len(order):
+            fetch_at(clocks[order[starts[coming]]], 0)
+            fetch_at(clocks[order[starts[coming]]], _CLOCK_END)
         array, shown_s = reports[i]["array"], reports[i]["array_time_s"]
         if array + 1 >= len(starts):
             continue

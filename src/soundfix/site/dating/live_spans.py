@@ -18,6 +18,7 @@ from soundfix.calibrate.clocks.receipts.radio import Radio
 from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT, steady_s
 from soundfix.calibrate.state.working_map import site_time_s
+from soundfix.locate.kernels.cache import LINE_BYTES, fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import EVERY_BOOT, Calibration
@@ -81,6 +82,8 @@ SPANS = np.dtype(
     ],
     align=True,
 )
+
+_ROW_LINES, _FETCHED_AHEAD = SPANS.itemsize // LINE_BYTES + 1, 3
 
 
 class LiveSpans:
@@ -349,6 +352,7 @@ def _follow(
     reports: Table, rows: Table, proven_lag: tuple[float, float], usual_lag_s: float, tolerance_s: float
 ) -> None:
     for i in range(len(reports)):
+        fetch(rows[reports[min(i + _FETCHED_AHEAD, len(reports) - 1)]["array"]], _ROW_LINES)
         report, row = reports[i], rows[reports[i]["array"]]
         count, shown_s = row["count"], report["array_time_s"]
         span, heard_s = row["spans"][max(count - 1, 0)], report["received_s"] - report["age_s"]
