@@ -5,12 +5,17 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from soundfix.locate.locator import Locator
+from soundfix.locate.proposal import Fix, Proposal
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site import leader, site
+from soundfix.site.feed import refinements
+from soundfix.site.feed.refinements import Refinements
 from soundfix.site.parts import duty, lateness
 from soundfix.site.parts.checkpoint import Checkpoint
+from tests.support.site.feed_rules import check_order
 from tests.support.site.parted import assert_as_good, begun, share_held_up, tiles
 
 END_S = 50
@@ -49,11 +54,15 @@ def with_losses(world, columns, is_new, is_expected=False):
     [(1, False, False), (1, False, True), (3, False, True), (3, True, False)],
 )
 def test_takeovers_lose_double_and_hold_up_no_more_sounds(world, monkeypatch, columns, is_new, is_expected):
+    sifted = with_losses(world, columns, is_new, is_expected)
+    # With every refinement published, a needless revision after a takeover shows in the count of lines.
+    monkeypatch.setattr(Refinements, "sift", lambda _, new, epoch, now_s: [(each, epoch) for each in new])
     warm = with_losses(world, columns, is_new, is_expected)
     monkeypatch.setattr(duty, "HEAVY_HZ", np.inf)
     hot = with_losses(world, columns, is_new)
-    assert_as_good(warm, hot)
-    assert share_held_up(warm, hot, 0.2) <= 0.005
+    for each in (warm, sifted):
+        assert_as_good(each, hot)
+        assert share_held_up(each, hot, 0.2) <= 0.005
 
 
 def test_it_searches_only_the_reports_that_its_holder_has_long_failed_to_pass(world, monkeypatch):
@@ -124,3 +133,35 @@ def test_a_false_alarm_does_no_harm_to_a_later_takeover(world):
     run.lead(0)
     run.until(END_S + 60)
     assert_as_good(run, whole)
+
+
+def test_a_heavy_part_publishes_fewer_lines_with_the_same_first_and_last_ones(world, monkeypatch):
+    sifted = begun(world)
+    sifted.until(END_S + 60)
+    monkeypatch.setattr(duty, "HEAVY_HZ", np.inf)
+    every = begun(world)
+    every.until(END_S + 60)
+    assert len(sifted.feed) < 0.9 * len(every.feed)
+    (firsts, lasts), (all_firsts, all_lasts) = map(firsts_and_lasts, (sifted, every))
+    assert firsts == all_firsts and lasts.keys() == all_lasts.keys()
+    live = [key for key, published_s in all_lasts.items() if published_s < world.header.end - 2]
+    assert max(lasts[key] - all_lasts[key] for key in live) < refinements.WAIT_S + 0.25
+
+
+def firsts_and_lasts(run):
+    """Return when the events' first and last lines came, each by its reports and its place."""
+    lines = [each for each in run.feed if each.location.revision == 1], check_order(run.feed).values()
+    return [
+        {(*each.report_ids, each.location.x): each.location.published for each in some if each.report_ids}
+        for some in lines
+    ]
+
+
+def test_a_correction_does_not_wait_and_takes_the_place_of_a_refinement():
+    first = Proposal(1, 0.0, [1, 2, 3], 0, 0.0, 0, Fix(0.0, 0.0, 0.0, (1.0, 0.0, 1.0)))
+    refined, sifter = structs.replace(first, report_ids=[1, 2, 3, 4], is_refinement=True), Refinements()
+    moved = structs.replace(first, report_ids=[1, 2, 5])
+    assert [each for each, _ in sifter.sift([first, refined, moved], None, 0.0)] == [first, moved]
+    assert not sifter.pending
+    weak = structs.replace(first, fix=structs.replace(first.fix, log_odds=1.0))
+    assert [each for each, _ in sifter.sift([weak, refined], None, 0.0)] == [weak, refined]

@@ -60,11 +60,13 @@ def _take_proposals(memory: Memory) -> list[Proposal]:
         sort,
         doubt,
         kin,
+        is_refinement,
     ) in lines:
         fix = None if math.isnan(xx) else Fix(x_m, y_m, z_m, (xx, xy, yy), odds)
         merged_into = None if heir == NOBODY else heir
-        run = (Sort(sort), tuple(ids[stop : stop + kin]), RUN_DOUBTS[doubt]) if sort else ()
-        proposals.append(
-            Proposal(track, decided_s, ids[first:stop], kind, time_s, region, fix, merged_into, *run)
-        )
+        own = track, decided_s, ids[first:stop], kind, time_s, region, fix, merged_into
+        if sort:
+            proposals.append(Proposal(*own, Sort(sort), tuple(ids[stop : stop + kin]), RUN_DOUBTS[doubt]))
+        else:
+            proposals.append(Proposal(*own, is_refinement=is_refinement))
     return proposals

@@ -66,3 +66,5 @@ class Proposal(msgspec.Struct, frozen=True, gc=False):
     """What else it may be, as far as its finder knows. Any run that has not stayed put may be an engine."""
     is_joint: bool = False
     """It was solved together with the map, so it is a better opinion than a locator's on the same reports."""
+    is_refinement: bool = False
+    """It only adds reports to its track's last proposal, and bears out that one's kind and ellipse."""

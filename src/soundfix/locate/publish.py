@@ -13,6 +13,7 @@ from soundfix.locate.associate.events import (
     event_of,
     has_left,
     inheritance,
+    mark_as_refinement,
     merge_twins,
     name,
     orphan,
@@ -64,6 +65,7 @@ _DOUBTFUL_WIDENING = 16.0  # A published variance is seldom so many times the fi
 _PATIENCE_M = 200.0
 # A run offers thousands of chances for onsets to agree, so a bang beside one needs these log odds more.
 _BESIDE_RUN_ODDS = 3.0
+_WIDER = 1.2  # A variance that has grown by more shows that the published ellipse claims too much.
 
 
 @kernel
@@ -367,7 +369,16 @@ def _refit(scene: Scene, memory: Memory, line: Record) -> None:
 def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     """Two members get no fix."""
     no_fix = (math.nan, math.nan, math.nan)
-    revise(memory, number, line, published_covariance(scene, memory, line) if line["count"] > 2 else no_fix)
+    covariance = published_covariance(scene, memory, line) if line["count"] > 2 else no_fix
+    event, variance_m2 = at(memory.events, number), covariance[0] + covariance[2]
+    is_refinement = (
+        0 < count_listed(memory, line, number) == event["count"]
+        and line["kind"] == event["kind"]
+        and _shift(line, event) <= scene.options["revise_shift"]
+        and variance_m2 <= _WIDER * (event["xx"] + event["yy"])
+    )
+    revise(memory, number, line, covariance)
+    mark_as_refinement(memory, is_refinement)
 
 
 @kernel

@@ -36,6 +36,7 @@ from soundfix.site.feed.doubts import Later
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.lone_pairs import LonePairs
 from soundfix.site.feed.published import Published
+from soundfix.site.feed.refinements import Refinements, Solved
 from soundfix.site.feed.refit import in_place_of, refit
 from soundfix.site.feed.unplaced import Unplaced
 from soundfix.site.feed.unsettled import Unsettled
@@ -103,7 +104,7 @@ class Leader:
         self.backfill = Backfill(jobs, arbiter, copies, labels, self._misreadings, tracks.whole_from_s)
         self._invalidations = Invalidations(jobs, self.backfill, self._misreadings, self._owns)
         self.narrowing = Narrowing(published, feed_writer, spans)
-        self._lone_pairs = LonePairs()
+        self._lone_pairs, self._refinements = LonePairs(), Refinements()
         self._unsettled = Unsettled(history, published, feed_writer)
         self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals, history)
         self._inherited: dict[int, Track] = {}
@@ -131,7 +132,7 @@ class Leader:
             and self.narrowing.settled
             and self._invalidations.settled
             and not (self._lone_pairs.pending or self._feed_writer.repeats.pending)
-            and not (self._unsettled.pending or self._unplaced.pending)
+            and not (self._unsettled.pending or self._unplaced.pending or self._refinements.pending)
         )
 
     @property
@@ -184,6 +185,8 @@ class Leader:
             return
         arrays = np.arange(len(self._roster.arrays) + 1)
         own, was_own = ground.owns(arrays) & covered.reads(arrays), self._owns(arrays)
+        if (own != was_own).any() and (due := self._refinements.flush()):
+            self._publish(due)
         self.backfill.release(np.flatnonzero(was_own & ~own | ~ground.reads(arrays)))
         if not ground.continues(self._ground):
             self._moving_until_s = self._chores_s + _MOVING_S
@@ -216,19 +219,25 @@ class Leader:
         chosen &= waiting | gained.take(firsts, mode="clip")
         self._inherited = {track.proposal.track: track for track in compress(tracks, chosen.tolist())}
 
-    def publish(self, proposals: list[Proposal]) -> None:
+    def publish(self, proposals: list[Proposal], *, is_heavy: bool = False) -> None:
         """Write those of the live locator's next proposals that are this part's to make."""
+        if is_heavy and self._now_s is not None:
+            self._publish(self._refinements.sift(proposals, self._epoch, self._now_s))
+        else:
+            self._publish([*self._refinements.flush(), *((each, self._epoch) for each in proposals)])
+
+    def _publish(self, due: list[Solved]) -> None:
         # The arbiter passes over the withdrawal of a track that it has not heard of.
-        if sounds := [each for each in proposals if each.report_ids]:
+        if sounds := [proposal for proposal, _ in due if proposal.report_ids]:
             firsts = np.array(self._labels.expect([each.report_ids for each in sounds]))
             chosen = iter(self._are_own(sounds, firsts).tolist())
-            proposals = [each for each in proposals if not each.report_ids or next(chosen)]
+            due = [each for each in due if not each[0].report_ids or next(chosen)]
         if self._inherited or self._disowned:
-            self._reconcile(proposals)
-        for proposal in proposals:
+            self._reconcile([proposal for proposal, _ in due])
+        for proposal, solved in due:
             if self._now_s is None:
                 self._feed_writer.advance(proposal.decided_s)
-            self._transactor.transact(partial(self._follow, proposal, self._epoch), proposal.track)
+            self._transactor.transact(partial(self._follow, proposal, solved), proposal.track)
 
     def note(self, reports: Table, read_s: float) -> None:
         """Take new reports, which the live locator has read at this time or on receipt."""
@@ -239,6 +248,7 @@ class Leader:
     def skip(self, next_report_id: int) -> None:
         """Say that the live locator has skipped some reports. Its open tracks go to the backfill."""
         self.backfill.owe(self._own_arrays(), self._progress[0][1], next_report_id)
+        self._refinements.flush()
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
         self._live_arbiter, self._feed_writer.doubts.has_gap = self._new_arbiter(), True
 

@@ -347,7 +347,7 @@ class Site:
             leader.begin(None if self._instant else now_s)
         self.locate(now_s)
         if leader:
-            leader.publish(self._proposals)
+            leader.publish(self._proposals, is_heavy=self._duty.is_heavy)
             self._proposals = []
         self._do_chores(now_s)
         return leader.finish(now_s, self._tracks.reached_s(self._heard_s)) if leader else None

@@ -182,6 +182,12 @@ def revise(memory: Memory, number: int, line: Record, covariance: tuple[float, f
 
 
 @kernel
+def mark_as_refinement(memory: Memory, is_refinement: bool) -> None:
+    """Set that of the newest proposal."""
+    memory.proposed[memory.scratch["num_proposed"] - 1]["is_refinement"] = is_refinement
+
+
+@kernel
 def mark_as_run(memory: Memory, sort: int, doubt: int) -> None:
     """Make the newest proposal a run's."""
     proposal = memory.proposed[memory.scratch["num_proposed"] - 1]
@@ -207,5 +213,5 @@ def _add_proposal(memory: Memory, event: Record) -> Record:
     proposal["kind"], proposal["region"], proposal["time_s"] = event["kind"], event["region"], source[3]
     proposal["x_m"], proposal["y_m"], proposal["z_m"] = source[0], source[1], source[2]
     proposal["xx"], proposal["merged_into"] = math.nan, NOBODY
-    proposal["sort"], proposal["num_kin"] = Sort.BANG.value, 0
+    proposal["sort"], proposal["num_kin"], proposal["is_refinement"] = Sort.BANG.value, 0, False
     return proposal
