@@ -41,7 +41,7 @@ def test_a_backlog_s_search_reads_a_busy_past_in_small_steps(world, monkeypatch)
     backlog.add(late, late["received_s"])
     run.until(END_S + 200)
     assert counts.total() >= 0.9 * len(run.located()) > 1000 and max(counts.values()) < 1000
-    assert not run.leaders[0]._leader._unplaced.pending
+    assert not run.leaders[0]._leader.repairs.unplaced.pending
 
 
 def test_a_burst_with_no_place_is_not_compared_with_every_event_of_its_moment(world, monkeypatch):
@@ -54,7 +54,7 @@ def test_a_burst_with_no_place_is_not_compared_with_every_event_of_its_moment(wo
     counts = counting(run, monkeypatch, "reports_with_ids", lambda _: 1)
     site._places.update(site._epoch)
     site._places.xyz_m[burst.hearers] = np.nan
-    account = site._leader._unplaced._last_account
+    account = site._leader.repairs.unplaced._last_account
     assert len(account.events_near(burst, free, site._places, site._epoch)) > 200
     account.judge(burst, free, burst.heard_s, site._places, site._epoch)
     assert counts.total() <= 1

@@ -20,33 +20,24 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.location import RegionState
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import Roster
-from soundfix.site.backfill.backfill import Backfill
-from soundfix.site.backfill.copies import Copies
-from soundfix.site.backfill.corrections import Corrections
-from soundfix.site.backfill.invalidations import Invalidations
-from soundfix.site.backfill.misreadings import Misreadings
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.dating.live_spans import LiveSpans
-from soundfix.site.dating.narrowing import Narrowing
 from soundfix.site.dating.outages import Outages
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
 from soundfix.site.feed.arbiter import Arbiter
-from soundfix.site.feed.doubts import Later
 from soundfix.site.feed.feed_writer import FeedWriter
-from soundfix.site.feed.lone_pairs import LonePairs
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refinements import Refinements, Solved
 from soundfix.site.feed.refit import in_place_of, refit
-from soundfix.site.feed.unplaced import Unplaced
-from soundfix.site.feed.unsettled import Unsettled
-from soundfix.site.feed.withdrawals import DONE, ScreenedArbiter, Withdrawals, Withdrawn
+from soundfix.site.feed.withdrawals import ScreenedArbiter, Withdrawn
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.health.regions import is_news
 from soundfix.site.jobs import Jobs
 from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints
 from soundfix.site.parts.ground import Ground
 from soundfix.site.parts.tracks import Track, Tracks
+from soundfix.site.repairs import Legacy, Repairs
 from soundfix.site.storage.labels import Labels
 
 _CHECKPOINT_S = 10.0
@@ -93,20 +84,13 @@ class Leader:
         feed_writer = self._feed_writer = FeedWriter(head, roster, labels, spans, published)
         self._transactor, self.lost_sounds = feed_writer.transactor, feed_writer.lost_sounds
         feed_writer.note_regions(state for states in head.regions.values() for state in states)
-        arbiter, self._live_arbiter = self._new_arbiter(), self._new_arbiter()
-        corrections = Corrections(published, arbiter, self._refit, jobs, self._owe_reports)
         # Any progress is true of no arrays, and a new part must not read back for every old withdrawal.
         progress = Checkpoint.decode(head.checkpoints.get(ground.part) or head.checkpoints.get(0)).withdrawals
-        self.withdrawals = Withdrawals(history, feed_writer, corrections, self._refit, progress)
+        self._live_arbiter, self._refinements = self._new_arbiter(), Refinements()
+        view = feed_writer, published, spans, tracks
+        self.repairs = Repairs(roster, jobs, *view, self._new_arbiter(), self._refit, self._owns, progress)
+        self.backfill, self.withdrawals = self.repairs.backfill, self.repairs.withdrawals
         self._withdrawn: Sequence[Withdrawn] = ()
-        copies = Copies(feed_writer, jobs, corrections)
-        self._misreadings = Misreadings(history, feed_writer, jobs, corrections, copies, self._refit)
-        self.backfill = Backfill(jobs, arbiter, copies, labels, self._misreadings, tracks.whole_from_s)
-        self._invalidations = Invalidations(jobs, self.backfill, self._misreadings, self._owns)
-        self.narrowing = Narrowing(published, feed_writer, spans)
-        self._lone_pairs, self._refinements = LonePairs(), Refinements()
-        self._unsettled = Unsettled(history, published, feed_writer)
-        self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals, history)
         self._inherited: dict[int, Track] = {}
         """The tracks of gained arrays that the feed has not yet been brought up to, oldest first."""
         self._disowned: list[Proposal] = []
@@ -126,21 +110,13 @@ class Leader:
     @property
     def settled(self) -> bool:
         """Whether time alone will bring no more lines, open tracks aside."""
-        return (
-            self._transactor.is_idle
-            and self.backfill.settled
-            and self.narrowing.settled
-            and self._invalidations.settled
-            and not (self._lone_pairs.pending or self._feed_writer.repeats.pending)
-            and not (self._unsettled.pending or self._unplaced.pending or self._refinements.pending)
-        )
+        return self._transactor.is_idle and self.repairs.settled and not self._refinements.pending
 
     @property
     def idle_until_s(self) -> float:
         """A time before which time alone will bring no line, open tracks aside."""
-        if self._unsettled.pending or self.withdrawals.busy or not self._transactor.is_idle:
-            return -math.inf
-        return min(self.backfill.idle_until_s, self._invalidations.idle_until_s, self._unplaced.idle_until_s)
+        is_idle = self._transactor.is_idle and not self._refinements.pending
+        return self.repairs.idle_until_s if is_idle else -math.inf
 
     def withdraw(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> None:
         """Take the present withdrawals, which every locator knows of before it reads the next report."""
@@ -148,26 +124,24 @@ class Leader:
             self._feed_writer.wide.clear()
         self._withdrawn = withdrawals
         cancelled = self.withdrawals.take(withdrawals, next_report_id)
-        self._owe_restored(cancelled, self._own_arrays(), next_report_id)
+        self.repairs.owe_restored(cancelled, self._own_arrays(), next_report_id)
 
     def enter(self, epoch: Epoch) -> None:
         """Go on with a new calibration."""
         earlier, self._epoch, self._jobs.epoch = self._epoch, epoch, epoch
-        self._invalidations.enter(earlier, self._feed_writer.now_s)
+        self.repairs.invalidations.enter(earlier, self._feed_writer.now_s)
 
     def begin(self, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
         self._feed_writer.epoch, self._now_s, self._num_refits = self._epoch.number, now_s, 0
         self._feed_writer.advance(self._history.head().published_s if now_s is None else now_s)
         if taken := self._transactor.follow():
-            self._unsettled.note(taken.lines)
-            self._lone_pairs.note(taken.lines)
-            self._unplaced.note(taken.lines)
+            self.repairs.note(taken.lines)
             if taken.verdict and not all(taken.verdict.cursors):
                 self._checkpoint_changed |= self._checkpoint_was_sent
             # A neighbour may have read too few of an event's reports to locate it again.
             for line in filter(self._labels.is_home, taken.ended):
-                self._owe_reports(self._published.followed.report_ids(line))
+                self.repairs.owe_reports(self._published.followed.report_ids(line))
         self._transactor.resume(self._epoch.number)
 
     def cover(
@@ -183,7 +157,7 @@ class Leader:
         """
         if ground is self._ground and covered is self._covered:
             return
-        arrays = np.arange(len(self._roster.arrays) + 1)
+        arrays, invalidations = np.arange(len(self._roster.arrays) + 1), self.repairs.invalidations
         own, was_own = ground.owns(arrays) & covered.reads(arrays), self._owns(arrays)
         if (own != was_own).any() and (due := self._refinements.flush()):
             self._publish(due)
@@ -193,8 +167,8 @@ class Leader:
         if not (self._covered and covered.continues(self._covered) and ground.continues(self._ground)):
             self._checkpoint_s = -math.inf
         newly_read = covered.reads(arrays) & ~(self._covered or covered).reads(arrays)
-        self._ground, self._covered, self._own, self._invalidations.share = ground, covered, own, ground.share
-        self._invalidations.widen(own & was_own, newly_read, next_report_id)
+        self._ground, self._covered, self._own, invalidations.share = ground, covered, own, ground.share
+        invalidations.widen(own & was_own, newly_read, next_report_id)
         self._progress = self._progress or deque([(-math.inf, next_report_id)])
         if ground.continues(covered) or np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan
@@ -204,9 +178,9 @@ class Leader:
             self.backfill.owe(some, checkpoint.done_report_id if checkpoint else 0, next_report_id)
             if checkpoint:
                 believe(some, checkpoint)
-                self._take_over(some, checkpoint, head.epoch, next_report_id)
+                self.repairs.inherit(Legacy(some, checkpoint, head.epoch, next_report_id, self._withdrawn))
                 newly_read = covered.reads(arrays) & checkpoint.were_unread(arrays)
-                self._invalidations.widen(np.isin(arrays, some), newly_read, next_report_id)
+                invalidations.widen(np.isin(arrays, some), newly_read, next_report_id)
         self.withdraw(self._withdrawn, next_report_id)
         tracks = list((self._tracks.recent if (own != was_own).any() else self._inherited).values())
         proposals = [track.proposal for track in tracks]
@@ -259,11 +233,7 @@ class Leader:
     def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
         self._feed_writer.advance(now_s)
-        while self._misreadings.unlocated:
-            bursts.backlog.put_back(self._misreadings.unlocated.pop())
-        # Until missed epochs are read, an event that a wrong clock dated elsewhere may hold any old report.
-        is_swept = self.backfill.settled and not self._invalidations.is_reading
-        self._unplaced.tell(bursts, places, self._epoch, is_swept=is_swept)
+        self.repairs.tell_unplaced(bursts, places)
 
     def do_chores(
         self,
@@ -274,13 +244,7 @@ class Leader:
         next_report_id: int,
     ) -> None:
         """Call about once a second, with the `states` to publish and those `in_force` on all the ground."""
-        self._invalidations.owe_faded(heard_s, next_report_id)
-        for ids in self.withdrawals.newly_spared(next_report_id):
-            self.backfill.owe(self._own_arrays(), ids.start, ids.stop)
-        self._owe_reports(self._lone_pairs.take(heard_s))
-        self.backfill.seek_copies(self._feed_writer.repeats.take_copies(heard_s))
-        for later in self._feed_writer.doubts.take_later(heard_s, self._epoch):
-            self._transactor.transact(partial(self._doubt, later))
+        self.repairs.owe_due(heard_s, self._own_arrays, next_report_id)
         self.backfill.plan(
             heard_s,
             next_report_id,
@@ -298,7 +262,7 @@ class Leader:
             self._checkpoint_s = -math.inf
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
-        self._unsettled.retract(heard_s, next_report_id, self.backfill.swept_id)
+        self.repairs.unsettled.retract(heard_s, next_report_id, self.backfill.swept_id)
         self._progress.append((heard_s, self._tracks.reached_id(next_report_id)))
         while self._progress[1][0] < heard_s - OPEN_S:
             self._progress.popleft()
@@ -318,7 +282,8 @@ class Leader:
             return None
         while self._num_backfill_steps:
             self._num_backfill_steps -= 1
-            self._work_on_the_past(heard_s)
+            if self.repairs.work(heard_s):
+                self._checkpoint_s = -math.inf
         return self.close()
 
     def close(self) -> Batch | None:
@@ -327,22 +292,6 @@ class Leader:
             return None
         self._transactor.close(batch := self._next_batch())
         return batch
-
-    def _doubt(self, later: Later) -> None:
-        """A transaction may be made again, by which time another epoch may be in force."""
-        self._feed_writer.doubt(later, self._epoch)
-
-    def _work_on_the_past(self, heard_s: float) -> None:
-        self._invalidations.work(heard_s)
-        if not (self._invalidations.is_reading or len(self._tracks.waiting)):
-            self.backfill.work(heard_s)
-        self._unsettled.work()
-        self._unplaced.work()
-        # A correction gives up on an event that is revised meanwhile.
-        if self._misreadings.settled and not self.backfill.busy:
-            self.narrowing.work(heard_s, self._epoch)
-        if self.withdrawals.work():
-            self._checkpoint_s = -math.inf
 
     def _next_batch(self) -> Batch | None:
         epoch = self._epoch.number
@@ -354,8 +303,7 @@ class Leader:
         has_checkpoint = self._checkpoint_changed and not is_pipelined
         if not (has_lines or self._regions_changed or has_checkpoint or is_new_epoch):
             return None
-        unsent, view = slice(self._transactor.num_sent, None), self._published
-        self._unplaced.note_freed(view.draft[unsent], view.replaced[unsent], self._unsettled.has_lapsed)
+        self.repairs.note_unsent()
         (lines, transactions), regions = (
             self._feed_writer.finish(),
             self._regions if self._regions_changed else None,
@@ -378,43 +326,16 @@ class Leader:
         """Return which are its own and have been heard whole, given the array of each one's first report."""
         return self._owns(firsts) & (self._tracks.whole_from_s(firsts) <= [each.time_s for each in proposals])
 
-    def _take_over(self, arrays: Ints, checkpoint: Checkpoint, epoch_in_force: int, stop_id: int) -> None:
-        self.backfill.inherit(checkpoint)
-        self._misreadings.inherit(checkpoint.suspects)
-        self._invalidations.inherit(arrays, checkpoint.epoch or epoch_in_force, checkpoint.last_change)
-        self._unsettled.inherit(checkpoint.settled_cursor)
-        self.lost_sounds.inherit(checkpoint.lost_sounds)
-        self._feed_writer.doubts.storms.inherit(checkpoint.peals)
-        for first_id, stop in (*checkpoint.unsearched, (checkpoint.done_report_id, stop_id)):
-            self._unplaced.owe(range(first_id, stop))
-        self.withdrawals.inherit(progress := checkpoint.withdrawals)
-        cancelled = [each for each in self._withdrawn if each.cancelled and progress.get(each.name) != DONE]
-        self._owe_restored(cancelled, arrays, stop_id)
-
-    def _owe_restored(self, cancelled: list[Withdrawn], own: Ints, stop_id: int) -> None:
-        for each in cancelled:
-            arrays = own[own == each.number] if each.column == "array" else own
-            self.backfill.owe(arrays, each.first_id, stop_id if each.number >= 0 else 0)
-
     def _next_checkpoint(self, verdicts: Verdicts, done_id: int) -> Checkpoint:
-        epoch, last_change = self._invalidations.progress
         checkpoint = Checkpoint(
             done_report_id=done_id,
-            suspects=self._misreadings.suspects,
-            epoch=epoch,
-            last_change=last_change,
-            settled_cursor=self._unsettled.settled_cursor,
-            lost_sounds=self.lost_sounds.open,
-            peals=self._feed_writer.doubts.storms.going_on,
-            unsearched=self._unplaced.unsearched,
-            withdrawals=dict(self.withdrawals.progress),
             lags_s=self._spans.lags_s,
             unseen_s=self._spans.unseen_s,
             good_ages=self._spans.good_ages,
             raised_s=self._spans.raised_s,
             **msgspec.structs.asdict(verdicts),
         ).naming(self._own, self._ground, self._plan_number, self._covered or self._ground)
-        checkpoint = self.backfill.written_in(checkpoint)
+        checkpoint = self.repairs.written_in(checkpoint)
         # The cores of a site's only part stay where they are, and each learns for itself.
         if len(stored := self._history.head().checkpoints) > 1 or len(self._ground.assignment.compared):
             habits = self._tracks.locator.site_habits()
@@ -472,7 +393,7 @@ class Leader:
             # A position in a frame that has since been replaced is worked out again in the new one.
             has_time = self._now_s is None or self._num_refits < _MOST_REFITS_A_STEP
             if not (has_time and (again := self._refit(proposal.report_ids, proposal.sort))):
-                self._owe_reports(proposal.report_ids)
+                self.repairs.owe_reports(proposal.report_ids)
                 return
             proposal, solved = in_place_of(proposal, again)
         # A core that was paused or cut off may have taken that for an outage. Only the leader's word counts.
@@ -499,10 +420,6 @@ class Leader:
                 else:
                     proposal = msgspec.structs.replace(proposal, report_ids=[], fix=None)
         return self.withdrawals.screen(proposal, solved)
-
-    def _owe_reports(self, report_ids: list[int]) -> None:
-        if report_ids:
-            self.backfill.owe_reports(self._labels.reports(report_ids))
 
 
 def _conditions(states: list[RegionState]) -> set[tuple[str, str]]:

@@ -56,12 +56,13 @@ class Invalidations:
         self._now_s, self._retry_s = jobs.history.head().published_s, -math.inf
 
     @property
-    def progress(self) -> tuple[int, int]:
-        """`Checkpoint.epoch` and `Checkpoint.last_change`."""
+    def progress(self) -> dict[str, int]:
+        """Its fields of a `Checkpoint`."""
         epoch = self._jobs.epoch
         numbers = [epoch.number, *(each.epoch for each in self._aftermaths)]
         numbers += [*(each.epoch for each in self._missed), *self._twins.epochs]
-        return min(numbers), min([_last_change(epoch), *(each.last_change for each in self._missed)])
+        changes = [_last_change(epoch), *(each.last_change for each in self._missed)]
+        return {"epoch": min(numbers), "last_change": min(changes)}
 
     @property
     def is_reading(self) -> bool:
