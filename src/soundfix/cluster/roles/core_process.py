@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.cluster.roles.core_epochs import CoreEpochs
-from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
+from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held, open_archive
 from soundfix.cluster.roles.huge_pages import use_huge_pages
 from soundfix.cluster.roles.messages import (
     Begin,
@@ -65,7 +65,7 @@ class CoreHost:
         extend_roster(self._roster, begin.arrays, begin.kinds)
         self._history = ArchiveHistory(
             Path(begin.archive),
-            Archive(Path(begin.archive)),
+            open_archive(Path(begin.archive)),
             begin.status.archived_id,
             begin.masked_id,
             begin.tail,

@@ -40,11 +40,15 @@ from soundfix.store.feed.following import Inbox
 from soundfix.store.feed.ground import GroundLines
 from soundfix.store.ledger.tail import SharedReports
 from soundfix.store.schema.blocks import ArchiveDamaged, join
+from soundfix.store.segments.reader import KeptTables
 
 _NICENESS = 10  # after live reports, and before calibration
 _PART_NICENESS = 19  # after calibration too
 _CACHED_EPOCHS = 6
 _YOUNG_OBJECTS = 100_000  # A job makes fewer, so it is seldom held up by collections of all the code's own.
+# A moment's sounds have lines all over 12 s of the feed's index, which is 40 MB on the largest site. With
+# less room, each half second that a core reads would unpack all of that again.
+_KEPT_SHARES = 4
 _HELD_S = 3600.0
 _SCAN_STEPS = 8  # Each is twice as long as the last, so one scan passes at most about a segment.
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
@@ -53,6 +57,13 @@ _logger = logging.getLogger(__name__)
 
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
+
+
+def open_archive(path: Path) -> Archive:
+    """Return a reader for a core or its backfill."""
+    archive = Archive(path)
+    archive.blocks.kept = KeptTables(_KEPT_SHARES)
+    return archive
 
 
 class ArchiveHistory:
@@ -259,4 +270,4 @@ def _lasting_caches(run: UUID, path: Path, _: bytes | None) -> tuple[GroundLines
 @lru_cache(1)
 def _lasting_archive(run: UUID, path: Path) -> Archive:
     """One core's jobs share a reader. One each would keep its file and caches until a full collection."""
-    return Archive(path)
+    return open_archive(path)

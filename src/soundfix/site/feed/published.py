@@ -101,8 +101,7 @@ class Published:
         """Make sure of the events around this sound time. Unless `thoroughly`, it may stay partial."""
         centre, thoroughly = math.floor(time_s / _BUCKET_S), thoroughly and bool(self._partial)
         if thoroughly or self._buckets[centre].recalled_age != self._age:
-            for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
-                self._load(number, thoroughly)
+            self._load(range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1), thoroughly)
             self._buckets[centre].recalled_age = self._age
             deque(self._recall_incidents(time_s), 0)
 
@@ -111,7 +110,7 @@ class Published:
         centre, num_events, read_s = math.floor(time_s / _BUCKET_S), len(self.events), 0.0
         if self._partial or self._buckets[centre].recalled_age != self._age:
             for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
-                read_s += _BUCKET_S * self._load(number)
+                read_s += _BUCKET_S * self._load(range(number, number + 1))
                 if len(self.events) >= num_events + _EVENTS_A_STEP or read_s >= self.step_s:
                     yield
                     num_events, read_s = len(self.events), 0.0
@@ -125,8 +124,7 @@ class Published:
     def between(self, since_s: float, until_s: float, *, thoroughly: bool = True) -> list[Revision]:
         """Return the live events of this span of sound time, and of up to a second either side."""
         numbers = range(math.floor(since_s / _BUCKET_S) - 1, math.floor(until_s / _BUCKET_S) + 2)
-        for number in numbers:
-            self._load(number, thoroughly)
+        self._load(numbers, thoroughly)
         return [
             each for number in numbers for each in self._buckets[number].events.values() if each.report_ids
         ]
@@ -282,21 +280,31 @@ class Published:
     def _read(self, since_s: float, until_s: float) -> list[Revision]:
         return self._history.events_between(since_s, until_s, self.cursor, self.followed.mask)
 
-    def _load(self, number: int, thoroughly: bool = True) -> bool:
-        """Make sure of a bucket, and return whether it had to be read."""
-        bucket = self._buckets[number]
-        bucket.used_age = self._age
-        if bucket.is_loaded and not (thoroughly and number in self._partial):
-            return False
-        lines, bucket.is_loaded = self._read(number * _BUCKET_S, (number + 1) * _BUCKET_S), True
+    def _load(self, numbers: range, thoroughly: bool = True) -> bool:
+        """Make sure of some buckets, and return whether any had to be read. Neighbours are read together."""
+        runs: list[list[int]] = []
+        for number in numbers:
+            bucket = self._buckets[number]
+            bucket.used_age = self._age
+            if not bucket.is_loaded or (thoroughly and number in self._partial):
+                if not runs or runs[-1][-1] != number - 1:
+                    runs.append([])
+                runs[-1].append(number)
+        for run in runs:
+            lines = self._read(run[0] * _BUCKET_S, (run[-1] + 1) * _BUCKET_S)
+            for number in run:
+                self._begin_loading(number)
+            self._take(lines, [])
+        return bool(runs)
+
+    def _begin_loading(self, number: int) -> None:
+        (bucket := self._buckets[number]).is_loaded = True
         if number in self._partial:
             self._partial.remove(number)
             # A line that does not number its arrays goes to every core, but the next of its event may not.
             for line in list(bucket.events.values()):
                 if not line.labels and int(line.location.cursor) <= self._stored_cursor:
                     self._drop(line)
-        self._take(lines, [])
-        return True
 
     def _replace(self, revision: Revision) -> None:
         self._keep(revision, self._make_way(self.events.get(revision.location.event), revision))

@@ -6,6 +6,7 @@ The feed's lines are given as published. History is given by the epoch in force:
 import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -20,7 +21,6 @@ from soundfix.store.archive.reader import Archive
 from soundfix.store.feed.stretch import Stretch, unpack
 from soundfix.store.queries.atlas import Atlas, atlas_of
 from soundfix.store.queries.event_index import (
-    TimeWalk,
     in_order_of_time,
     lines_of_events,
     newest,
@@ -30,8 +30,8 @@ from soundfix.store.queries.event_index import (
 )
 from soundfix.store.queries.types import Line, StoredIncident
 from soundfix.store.schema.blocks import join
-from soundfix.store.segments.directory import END
-from soundfix.store.segments.lines import LINE, kind_code, to_microseconds
+from soundfix.store.segments.directory import END, Column
+from soundfix.store.segments.lines import LINE, kind_code, read_index, to_microseconds
 
 
 def as_revisions(lines: PackedLines) -> list[Revision]:
@@ -73,7 +73,13 @@ def revisions_between(archive: Archive, since_s: float, until_s: float, cursor: 
 
 def rows_between(archive: Archive, since_s: float, until_s: float) -> Table:
     """Return the `LINE` rows of a span of sound time. The caller holds a snapshot."""
-    return join(list(TimeWalk(archive, to_microseconds(since_s), to_microseconds(until_s))), LINE)
+    since_us, until_us = to_microseconds(since_s), to_microseconds(until_s)
+    blocks = read_index(archive.blocks, lambda each: each.meeting(Column.TIME_US, [since_us], [until_us]))
+    if frozen := archive.frozen():
+        old = frozen.rows_by_time(since_us, until_us - 1, False, lambda rows: rows)
+        blocks = chain((rows for _, rows in old), blocks)
+    inside = (rows.compress((since_us <= rows["time_us"]) & (rows["time_us"] < until_us)) for rows in blocks)
+    return join(list(inside), LINE)
 
 
 def restate(archive: Archive, line: Line) -> Line:
