@@ -223,6 +223,15 @@ def test_a_node_that_lags_keeps_its_parts_if_they_would_overload_the_others():
     assert site.holders("part") == before
 
 
+def test_a_node_that_lags_is_not_given_a_part_back_however_full_the_others_become():
+    site = Site([3.0] * 6, 8, 0)
+    site.machines["n0"] = replace(site.machines["n0"], lags=True)
+    site.settle()
+    site.scale(lambda: 4.0)
+    site.settle()
+    assert "n0" not in site.holders("part").values()
+
+
 def test_a_part_leaves_a_machine_of_many_slow_processors_only_if_one_is_too_little_for_it():
     site = Site([3.0] * 6, 9, 0)
     site.machines["n0"] = replace(site.machines["n0"], speed=0.45)

@@ -10,7 +10,7 @@ is short of time or memory.
 
 A node is *slow* for a part if it lags, or if one of its processors is too little for the part, and much less
 than most nodes'. It then has that part, or stands by for it, only while no other node has room. A node that
-lags keeps its districts, and is given no more.
+lags keeps its districts, but no work is moved to it: it would soon have to leave again.
 """
 
 import statistics
@@ -233,13 +233,13 @@ class _Placer:
                     is_safer = old > max(_STAND_BY_UP_TO, _WORTH_A_MOVE * new)
                     is_uneven = is_safer or (is_uneven and new <= max(_STAND_BY_UP_TO, old))
                 if self._is_slow(node, job):
-                    is_uneven &= job.is_part and now > _SHED_ABOVE
+                    is_uneven &= job.is_part and now > _SHED_ABOVE and not self._machines[node].lags
                 elif job.is_part and self._is_slow(nodes[rank], job, _TOO_BIG):
                     is_uneven |= then <= _STAND_BY_UP_TO
                 if (is_full := not self._has_memory(nodes[rank], 0.0)) or is_uneven:
                     after = [*nodes[:rank], node, *nodes[rank + 1 :], nodes[rank]] if job.is_part else [node]
                     yield _Move(is_full, now, -then, seat, after)
-        if job.is_part and not job.stays and len(nodes) == 2:
+        if job.is_part and not job.stays and len(nodes) == 2 and not self._machines[nodes[1]].lags:
             now, then = self._strain(nodes[0], job), self._strain(nodes[1], job, job.cores - _cores(job, 1))
             if now > max(_WORTH_A_MOVE * then, _SHED_ABOVE if self._is_slow(nodes[1], job) else _STRAINED):
                 yield _Move(False, 0.0, -then, seat, nodes[::-1])
