@@ -19,9 +19,9 @@ from soundfix.feed.history import Batch, History
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
-from soundfix.model.location import RegionReason, RegionState
+from soundfix.model.location import RegionState
 from soundfix.model.report import REPORT, Roster
-from soundfix.model.tables import joined, widened
+from soundfix.model.tables import joined
 from soundfix.model.tie import Tie
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.dating.live_spans import LiveSpans
@@ -29,10 +29,8 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.withdrawals import Withdrawn, without_withdrawn
-from soundfix.site.health.crowding import Crowding
-from soundfix.site.health.deafness import Deafness
-from soundfix.site.health.own_regions import OwnRegions, keepers, overloaded
-from soundfix.site.health.reachability import LEAST_SKIP_S, Reachability
+from soundfix.site.health.monitor import Monitor, cut_off
+from soundfix.site.health.own_regions import OwnRegions, keepers, kept_by, overloaded
 from soundfix.site.health.regions import Regions
 from soundfix.site.jobs import Jobs
 from soundfix.site.leader import OPEN_S, Leader
@@ -42,14 +40,13 @@ from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.parts.lateness import Lateness
 from soundfix.site.parts.local_history import LocalHistory
 from soundfix.site.parts.prepared import Prepared
+from soundfix.site.parts.receipt_time import ReceiptTime
 from soundfix.site.parts.rereading import REPLAY_S, REREAD_S, recent_past, standby_replay_s
-from soundfix.site.parts.told_lines import ToldLines
 from soundfix.site.parts.tracks import CUT_SHORT_S, Tracks
 from soundfix.site.storage.labels import Labels
 
-_REPORTS_A_STEP = (
-    1000  # So many take about 50 ms, after which their lines leave and the node hears of the core.
-)
+# So many take about 50 ms, after which their lines leave and the node hears of the core.
+_REPORTS_A_STEP = 1000
 _FIRST_STEP_PARTS = 4  # A term's first step is so much shorter, since it ends a stall.
 _CHORES_S = 1.0
 _LOOK_S = 5.0  # between a warm standby's looks at history, each of which unpacks the whole site's state
@@ -95,9 +92,7 @@ class Site:
         self._duty, self._lateness = Duty(), Lateness()
         self._is_catching_up = False
         """Whether it has just begun to lead a heavy load, or reports have waited ever since."""
-        self._heard_s = -math.inf
-        """The locator's clock: the newest receipt, plus the time since it was handed over."""
-        self._lag_s, self._received_s, self._handed_s = 0.0, -math.inf, -math.inf
+        self._time = ReceiptTime()
         self._chores_s = self._followed_s = self._looked_s = -math.inf
         self._chores: Iterator[bool] | None = None
         """What is left of the round that began at `_chores_s`."""
@@ -114,8 +109,6 @@ class Site:
         self._stored_regions: dict[int, list[RegionState]] = {}
         """Both are as of a standby's last look at history."""
         self._leader: Leader | None = None
-        self._deafness: Deafness | None = None
-        self._crowding: Crowding | None = None
         self._proposals: list[Proposal] = []
         """Those that the leader has yet to be given."""
         self._begin(REREAD_S)
@@ -124,7 +117,7 @@ class Site:
         """Make all that goes by local numbers, and queue the last reports."""
         self._roster = Roster(kinds=self._site_roster.kinds)
         self._labels = Labels(self._roster, self._history, are_named=self._names_reports)
-        self._spans, self._reachability = LiveSpans(self._roster), Reachability()
+        self._spans, self._monitor = LiveSpans(self._roster), Monitor()
         self._bursts, self._places = Bursts(), Places(self._roster)
         self._places.set_ties(self._read_ties)
         self._name_arrays()
@@ -145,7 +138,7 @@ class Site:
     @property
     def located_id(self) -> int:
         """That of the next report to locate. Unless it is `next_report_id`, call `decide` again at once."""
-        is_behind = self._tracks.is_behind(self._heard_s)
+        is_behind = self._tracks.is_behind(self._time.now_s)
         return self._tracks.reached_id(self.next_report_id) if is_behind else self.next_report_id
 
     @property
@@ -166,12 +159,12 @@ class Site:
     @property
     def is_ready(self) -> bool:
         """Whether it has followed its own arrays' open sounds from their start, or nearly all of them."""
-        since_s = self._heard_s - OPEN_S + CUT_SHORT_S
+        since_s = self._time.now_s - OPEN_S + CUT_SHORT_S
         if self._tracks.all_whole_from_s > since_s:
             whole_from_s = self._tracks.whole_from_s(self._own_arrays())
             if len(whole_from_s) and np.median(whole_from_s) > since_s:
                 return False
-        return self._tracks.is_prompt(self._heard_s)
+        return self._tracks.is_prompt(self._time.now_s)
 
     @property
     def needs_epoch(self) -> bool:
@@ -193,7 +186,7 @@ class Site:
 
     def outlook(self) -> tuple[float, Mask]:
         """Return until when nothing new will be published, unless a sound comes or certain arrays report."""
-        steady_until_s, awaited = self._reachability.outlook()
+        steady_until_s, awaited = self._monitor.reachability.outlook()
         if (site_numbers := self.ground.site_numbers) is not None:
             awaited = np.bincount(site_numbers[np.flatnonzero(awaited[: len(site_numbers)])]) > 0
         if self._leader is None or not self._has_caught_up():
@@ -219,7 +212,7 @@ class Site:
         epoch = Epoch(number, ground.narrow(calibration))
         setting, survey = (
             (renewed or self._tracks).locator.prepare(epoch.calibration),
-            self._reachability.survey(epoch),
+            self._monitor.reachability.survey(epoch),
         )
         return Prepared(epoch, ground, Regions(epoch), keepers(calibration), survey, setting, renewed)
 
@@ -231,11 +224,11 @@ class Site:
             self._renumber(earlier := prepared.ground, prepared.renewed)
         self._spans.adopt(prepared.epoch.calibration)
         self._tracks.enter(prepared.epoch, prepared.setting)
-        self._reachability.surveyed = prepared.survey
+        self._monitor.reachability.surveyed = prepared.survey
         if prepared.ground is not earlier:
             arrays = np.arange(len(prepared.epoch.calibration.arrays))
             new = prepared.ground.reads(arrays) & ~earlier.reads(arrays)
-            self._tracks.begin_beside(self._heard_s, new, ~earlier.owns(arrays))
+            self._tracks.begin_beside(self._time.now_s, new, ~earlier.owns(arrays))
         if self._leader:
             self._leader.enter(prepared.epoch)
             self._take_over(self._leader)
@@ -255,7 +248,8 @@ class Site:
             self._unread.append(self.ground.select(reports))
             stop_id = max(stop_id, int(reports["id"][-1]) + 1)
             heard_s = max(heard_s, float(reports["received_s"][-1]))
-        self.next_report_id, self._handed_s = max(self.next_report_id, stop_id), max(self._handed_s, heard_s)
+        self.next_report_id = max(self.next_report_id, stop_id)
+        self._time.handed_s = max(self._time.handed_s, heard_s)
 
     def exclude(self, withdrawals: Sequence[Withdrawn], absent: Mask) -> None:
         """Say which reports do not count, and which arrays no region waits for. `absent` may be short."""
@@ -276,7 +270,8 @@ class Site:
         self._tracks.add(self._take_unread())
         self._follow_leader()
         self._follow_checkpoint()
-        self._witnessed(self._tracks.follow() if self._tracks.told else self._tracks.step(self._heard_s))
+        caught_up = self._tracks.follow() if self._tracks.told else self._tracks.step(self._time.now_s)
+        self._monitor.witness(caught_up, self._epoch)
         self._tracks.told = None
         self._lateness.judge_afresh()
         jobs = Jobs(self._history, self._executor, self._workers, self._epoch)
@@ -285,24 +280,24 @@ class Site:
         )
         self._leader.withdraw(self._history.localised(self._withdrawals), self.next_report_id)
         self._take_over(self._leader)
-        published = [each for states in self._history.head().regions.values() for each in states]
-        self._deafness, self._crowding = Deafness(published), Crowding(published)
+        self._monitor.lead(self._history.head().regions)
         self._chores_s, self._is_catching_up = -math.inf, self._duty.is_heavy and not self._instant
 
     def expect_to_lead(self) -> None:
         """Say that the holder has fallen silent. A warm core then locates the reports that it kept back."""
-        self._tracks.stop_waiting(self._heard_s)
+        self._tracks.stop_waiting(self._time.now_s)
 
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
-        self._leader = self._deafness = self._crowding = self._checkpoint = self._chores = None
+        self._leader = self._checkpoint = self._chores = None
+        self._monitor.stand_by()
         self._published.abandon_draft()
 
     def locate(self, now_s: float) -> None:
         """Do the share of `decide` that writes nothing, so that several cores may do it side by side."""
         self._keep_duty(now_s)
-        read_s, reports = self._heard_s, self._take_unread()
-        self._keep_time(reports, now_s)
+        read_s, reports = self._time.now_s, self._take_unread()
+        self._monitor.reachability.skip(self._time.advance(reports, now_s, is_instant=self._instant))
         (tracks := self._tracks).add(reports)
         if not self._leader and (self._duty.is_heavy or abs(now_s - self._followed_s) >= _FOLLOW_S):
             self._followed_s = now_s
@@ -313,13 +308,14 @@ class Site:
         is_first = self._is_catching_up and self._chores_s == -math.inf
         most = math.inf if self._instant else _REPORTS_A_STEP // (_FIRST_STEP_PARTS if is_first else 1)
         if may_skip and self._lateness.must_skip(now_s, now_s if is_short else tracks.reached_s(now_s)):
-            tracks.skip(self._heard_s)
+            tracks.skip(self._time.now_s)
             if self._leader:
                 self._leader.skip(self.next_report_id)
                 if len(self._own_arrays()):
                     self._lateness.note_gap(now_s)
-        elif (proposals := self._witnessed(tracks.step(self._heard_s, most))) and self._leader:
-            self._proposals += proposals
+        elif proposals := tracks.step(self._time.now_s, most):
+            self._monitor.witness(proposals, self._epoch)
+            self._proposals += proposals if self._leader else ()
         self._is_catching_up &= is_first or bool(len(tracks.waiting))
         if self._leader:
             self._leader.note(reports, read_s)
@@ -350,10 +346,10 @@ class Site:
             leader.publish(self._proposals, is_heavy=self._duty.is_heavy)
             self._proposals = []
         self._do_chores(now_s)
-        return leader.finish(now_s, self._tracks.reached_s(self._heard_s)) if leader else None
+        return leader.finish(now_s, self._tracks.reached_s(self._time.now_s)) if leader else None
 
     def _has_caught_up(self) -> bool:
-        return self._chores_s >= self._received_s and not (self._chores or len(self._tracks.waiting))
+        return self._chores_s >= self._time.received_s and not (self._chores or len(self._tracks.waiting))
 
     def _renumber(self, ground: Ground, tracks: Tracks) -> None:
         self.stand_by()
@@ -371,7 +367,7 @@ class Site:
         if not ground.continues(earlier):
             arrays = np.arange(len(self._roster.arrays))
             self._begin_reading(arrays := arrays[ground.reads(arrays) & ~earlier.reads(arrays)])
-            self._tracks.begin_at(max(self._heard_s, self._handed_s), arrays)
+            self._tracks.begin_at(max(self._time.now_s, self._time.handed_s), arrays)
             self._chores_s = -math.inf
         if self._leader:
             self._leader.withdraw(self._history.localised(self._withdrawals), self.next_report_id)
@@ -388,31 +384,19 @@ class Site:
 
     def _begin_reading(self, arrays: Ints) -> None:
         """Take what their owners have learned of some arrays."""
-        self._reachability.resume(arrays, self._heard_s)
+        self._monitor.reachability.resume(arrays, self._time.now_s)
         for some, found in last_checkpoints(self._history.head().checkpoints, self.ground, arrays):
             found = found or Checkpoint()
-            self._reachability.believe(some, found)
+            self._monitor.reachability.believe(some, found)
             self._spans.inherit(some, found.lags_s, found.unseen_s, found.good_ages)
 
     def _believe(self, arrays: Ints, checkpoint: Checkpoint) -> None:
-        self._reachability.believe(arrays, checkpoint)
+        self._monitor.reachability.believe(arrays, checkpoint)
         self._spans.believe(arrays, checkpoint.lags_s, checkpoint.unseen_s, checkpoint.raised_s)
         self._tracks.locator.learn(checkpoint.site_habits, *checkpoint.crags())
 
     def _own_arrays(self) -> Ints:
         return np.flatnonzero(self.ground.owns(np.arange(len(self._roster.arrays))))
-
-    def _keep_time(self, reports: Table, now_s: float) -> None:
-        # A core that has fallen behind must not take reports still on their way to it for silence.
-        self._heard_s = max(self._heard_s, self._handed_s)
-        lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
-        if len(reports):
-            if self._lag_s - lag_s > LEAST_SKIP_S:
-                # Only a time in which no node received anything is nobody's silence.
-                gap_s = float(np.diff(reports["received_s"], prepend=self._received_s).max())
-                self._reachability.skip(min(self._lag_s - lag_s, gap_s))
-            self._lag_s, self._received_s = lag_s, float(reports["received_s"][-1])
-        self._heard_s = max(self._heard_s, now_s - self._lag_s)
 
     def _keep_duty(self, now_s: float) -> None:
         needed = bool(self._leader or not self.is_spare)
@@ -427,19 +411,15 @@ class Site:
         """If it is cold, find the open tracks again from the last reports that it has taken note of."""
         if self.is_cold:
             recent = recent_past(self._history, self._read_id, span_s)
-            self._tracks.resume(float(recent["received_s"].min(initial=self._heard_s)))
+            self._tracks.resume(float(recent["received_s"].min(initial=self._time.now_s)))
             self._tracks.add(recent)
 
     def _follow_leader(self) -> None:
-        taken, tracks = self._published.follow(), self._tracks
-        if self.is_cold or not (self._duty.is_heavy and self._published.has_begun) or self._instant:
-            tracks.told = None
-        elif tracks.told:
-            tracks.told.add(taken.lines if taken else [], self._labels.is_home)
-        elif len(tracks.waiting):
-            tracks.told = ToldLines(tracks.locator.new_number)
-            since_s = max(tracks.reached_s(self._heard_s), self._heard_s - REREAD_S) - CUT_SHORT_S
-            tracks.told.add(self._published.between(since_s, self._heard_s), self._labels.is_home)
+        lines = taken.lines if (taken := self._published.follow()) else []
+        if self._duty.is_heavy and self._published.has_begun and not (self.is_cold or self._instant):
+            self._tracks.tell(lines, self._published, self._labels.is_home, self._time.now_s)
+        else:
+            self._tracks.told = None
 
     def _follow_checkpoint(self) -> None:
         stored = self._history.head().checkpoints
@@ -455,25 +435,15 @@ class Site:
         if not len(reports := unread[0] if len(unread) == 1 else joined(*unread)):
             return reports
         self._labels.extend(reports)
-        self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
+        self._time.now_s = max(self._time.now_s, float(reports["received_s"][-1]))
         if len(reports := without_withdrawn(reports, self._history.localised(self._withdrawals))):
             self._hear(reports)
         return reports
 
     def _hear(self, reports: Table) -> None:
-        self._reachability.hear(reports)
+        self._monitor.hear(reports)
         self._spans.observe(reports)
         self._bursts.hear(reports)
-        if self._deafness:
-            self._deafness.hear(reports)
-
-    def _witnessed(self, proposals: list[Proposal]) -> list[Proposal]:
-        self._reachability.witness(proposals, self._epoch)
-        if self._deafness:
-            self._deafness.witness(proposals)
-        if self._crowding:
-            self._crowding.witness(proposals, self._epoch)
-        return proposals
 
     def _do_chores(self, now_s: float) -> None:
         """A heavy part's live sounds wait for only one of them at a time."""
@@ -494,53 +464,41 @@ class Site:
         if not self._leader and abs(now_s - self._looked_s) >= _LOOK_S * self._duty.is_heavy:
             self._looked_s, self._stored_regions = now_s, self._history.head().regions
             self._follow_checkpoint()
-        self._labels.trim(self._heard_s)
-        self._tracks.forget(self._heard_s)
-        self._bursts.advance(self._tracks.reached_s(self._heard_s), len(self._roster.arrays), epoch)
+        self._labels.trim(self._time.now_s)
+        self._tracks.forget(self._time.now_s)
+        self._bursts.advance(self._tracks.reached_s(self._time.now_s), len(self._roster.arrays), epoch)
         yield True
-        reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), epoch)
+        states, listening = self._monitor.judge(
+            self._prepared, self.ground, len(self._roster.arrays), self._absent, self._time.now_s, now_s
+        )
         judged_id = self.next_report_id
-        present = ~widened(self.ground.mask(self._absent)[: len(reachable)], len(reachable))
-        present &= self.ground.reads(np.arange(len(reachable)))
-        overdue = widened(self._reachability.overdue, len(reachable))
-        states = self._prepared.regions.states(reachable, overdue, now_s, present)
         yield True
-        if self._deafness:
-            states = self._deafness.mark(states, self._heard_s, epoch)
-        if self._crowding:
-            states = self._crowding.mark(states, self._heard_s, epoch.calibration.noise)
+        states = self._monitor.mark(states, self._time.now_s, epoch)
         yield True
         if self._leader and not self._is_catching_up:
             self._leader.tell_unplaced(self._bursts, self._places, now_s)
             yield True
         if self._leader:
-            states = self._leader.lost_sounds.mark(states, self._heard_s, self._places, epoch)
+            states = self._leader.lost_sounds.mark(states, self._time.now_s, self._places, epoch)
         if self._lateness.has_skipped(now_s):
             states = overloaded(states)
         own, states = self._divide(states, now_s)
-        cut_off = {state.region for state in states if state.reason == RegionReason.UNREACHABLE}
-        self._tracks.set_reachable(
-            reachable & present, np.array([name in cut_off for name in epoch.region_names], bool)
-        )
+        self._tracks.set_reachable(listening, cut_off(states, epoch))
         if self._leader:
             yield True
-            reached_s, verdicts = (
-                self._tracks.reached_s(self._heard_s),
-                self._reachability.verdicts(judged_id),
-            )
+            reached_s = self._tracks.reached_s(self._time.now_s)
+            verdicts = self._monitor.reachability.verdicts(judged_id)
             self._leader.do_chores(reached_s, own, states, verdicts, self.next_report_id)
         elif self._published.has_begun:  # Until then it would read the whole site's past, and not its part's.
-            self._published.age(self._heard_s)
+            self._published.age(self._time.now_s)
             if self._tracks.recent or self.is_cold:
-                self._published.recall(self._heard_s, thoroughly=False)
+                self._published.recall(self._time.now_s, thoroughly=False)
 
     def _divide(self, judged: list[RegionState], now_s: float) -> tuple[list[RegionState], list[RegionState]]:
         """Return the states that this part would publish, and those in force on its ground."""
         if self.ground.is_whole:
             return judged, judged
-        keepers = self._prepared.keepers
         published = self._history.head().regions if self._leader else self._stored_regions
-        own = self.ground.owns(self.ground.local(np.array(list(keepers.values()), np.int64)))
-        kept = {name for name, is_own in zip(keepers, own.tolist(), strict=True) if is_own}
+        kept = kept_by(self.ground, self._prepared.keepers)
         num_present = len(self._site_roster.arrays) - int(np.count_nonzero(self._absent))
         return self._own_regions.divide(judged, kept, published, num_present, now_s)

@@ -13,6 +13,7 @@ from soundfix.feed.history import merged_regions
 from soundfix.model.calibration import NO_ROW, REGION_LETTER, Calibration
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.site.health.regions import UNPLACED
+from soundfix.site.parts.ground import Ground
 
 # A region that may have gone to another part stays listed for this long, so that clients never miss it.
 _HANDOVER_S = 15.0
@@ -25,6 +26,12 @@ def keepers(calibration: Calibration) -> dict[str, int]:
     numbers, firsts = np.unique(calibration.regions["number"][rows], return_index=True)
     names = (f"{REGION_LETTER}{number}" for number in numbers.tolist())
     return dict(zip(names, placed[firsts].tolist(), strict=True))
+
+
+def kept_by(ground: Ground, keepers: Mapping[str, int]) -> set[str]:
+    """Return the regions whose states a part writes."""
+    own = ground.owns(ground.local(np.array(list(keepers.values()), np.int64)))
+    return {name for name, is_own in zip(keepers, own.tolist(), strict=True) if is_own}
 
 
 def overloaded(states: list[RegionState]) -> list[RegionState]:

@@ -8,11 +8,13 @@ lines instead. It keeps back the reports that the holder has not been seen to pa
 import bisect
 import math
 from collections import Counter, OrderedDict
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.feed.history import Revision
 from soundfix.locate.locator import Locator, Setting
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -20,6 +22,8 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.report import REPORT
 from soundfix.model.tables import joined
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.published import Published
+from soundfix.site.parts.rereading import REREAD_S
 from soundfix.site.parts.told_lines import ToldLines
 
 MEMORY_S = 10.0
@@ -53,7 +57,7 @@ class Tracks:
         self.is_cold = False
         """Whether it locates nothing."""
         self.told: ToldLines | None = None
-        """While it is warm: the feed's lines, which the caller adds."""
+        """While it is warm: the feed's lines, which the caller adds with `tell`."""
         self.followed_s = -math.inf
         """The tracks that were decided by this time only stand for lines of the feed."""
         self._waits_from_s = -math.inf
@@ -109,6 +113,17 @@ class Tracks:
         """Take the next reports."""
         if len(reports) and not self.is_cold:
             self.waiting = joined(self.waiting, reports) if len(self.waiting) else reports
+
+    def tell(
+        self, lines: list[Revision], published: Published, is_home: Callable[[Revision], bool], now_s: float
+    ) -> None:
+        """Give a warm core the feed's new lines. At first it is given all those of the reports that wait."""
+        if self.told:
+            self.told.add(lines, is_home)
+        elif len(self.waiting):
+            self.told = ToldLines(self.locator.new_number)
+            since_s = max(self.reached_s(now_s), now_s - REREAD_S) - CUT_SHORT_S
+            self.told.add(published.between(since_s, now_s), is_home)
 
     def reached_s(self, now_s: float) -> float:
         """Return how far the locator has come, if it has been given the reports up to this time."""
