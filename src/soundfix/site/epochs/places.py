@@ -41,6 +41,8 @@ class Places:
         self._known_for, self.lat_lon = (epoch, len(names)), self._tied.copy()
         calibration = epoch.calibration
         placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
+        # An epoch may reach a core before the names of its newest arrays.
+        placements = placements[placements["array"] < len(names)]
         for row, frame in enumerate(calibration.frames):
             if frame.origin_lat_lon:
                 own = placements[calibration.regions["frame"][placements["region"]] == row]
@@ -51,7 +53,7 @@ class Places:
         self.xyz_m = EARTH_RADIUS_M * np.column_stack(
             [np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
         )
-        frames = epoch.frames_of(epoch.placed)
+        frames = calibration.regions["frame"][placements["region"]]
         own = placements[frames == np.bincount(frames, minlength=1).argmax()]
         if len(own) > np.count_nonzero(~np.isnan(lat)):
             self.xyz_m[:] = np.nan
