@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 
 from tests.support.calibrate.driving import Drive, calibrated, grove
-from tests.support.open_bugs import open_case
 
 _NOISE_HZ, _FROM_S, _UNTIL_S = 7, 100, 240
 
 
-@pytest.mark.parametrize("num_bearings", [3600, open_case(4, reason="journal/bugs/noise-is-placed.md")])
+@pytest.mark.parametrize("num_bearings", [3600, 4])
 def test_an_array_that_reports_only_noise_is_never_calibrated(num_bearings):
     world, rng, broken = grove(1, 300.0, num_arrays=120), np.random.default_rng(1), np.arange(0, 120, 6)
     count = len(broken) * _NOISE_HZ * (_UNTIL_S - _FROM_S)

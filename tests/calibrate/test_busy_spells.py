@@ -12,7 +12,6 @@ from soundfix.model.tie import Tie
 from tests.support.calibrate.driving import calibrated
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
-from tests.support.open_bugs import open_bug
 
 _PEAK_HZ = 1.6  # Each array then reports as often as at Fernmoor's peak.
 
@@ -29,14 +28,28 @@ def test_a_quiet_site_that_turns_busy_is_calibrated_within_half_a_minute(monkeyp
     woods = turned_busy(1).wait(28, 2)
     assert len(calibrated(woods.last)) >= 0.8 * NUM_ARRAYS
     woods.wait(62, 2)
-    among = {array for array, place in woods.places.items() if abs(place) < 950}
-    assert not is_from_ties(woods.last) and among <= set(placed := calibrated(woods.last))
-    assert len(placed) >= NUM_ARRAYS - 1 and max(map(woods.error_m, placed)) < 8
+    assert not is_from_ties(woods.last) and len(calibrated(woods.last)) == NUM_ARRAYS
+    assert max(map(woods.error_m, range(NUM_ARRAYS))) < 8
 
 
-@open_bug("Resection leaves out an array's tie, so a corner that the vote missed stays too vague")
-def test_a_site_that_turns_busy_keeps_its_corner_arrays_in_use():
-    assert all(len(calibrated(turned_busy(seed).wait(90, 2).last)) == NUM_ARRAYS for seed in (1, 2, 3))
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_site_that_turns_busy_keeps_its_corner_arrays_in_use(seed):
+    assert len(calibrated(turned_busy(seed).wait(90, 2).last)) == NUM_ARRAYS
+
+
+@pytest.mark.parametrize("seed", [11, 12])
+def test_the_first_sounds_of_a_spell_set_no_right_array_aside(seed):
+    assert not turned_busy(seed).wait(24, 2).last.rejected_ties
+
+
+@pytest.mark.parametrize("seed", [25, 27])
+def test_a_frame_keeps_its_name_and_its_level_through_a_spell(seed):
+    woods = turned_busy(seed, 130)
+    level_m = np.median(woods.last.placements["position_m"][:, 2])
+    for span_s, round_s in ((40, 2), (20, 2), (HOUR_S, 300)):
+        found = woods.wait(span_s, round_s).last
+        assert [frame.name for frame in found.frames] == ["s1"]
+        assert np.median(found.placements["position_m"][:, 2]) == pytest.approx(level_m, abs=12)
 
 
 @pytest.mark.parametrize("seed", [1, 4, 6, 7])
@@ -59,6 +72,7 @@ def test_after_a_busy_spell_a_quiet_site_locates_better_than_without_one(restart
     assert is_from_ties(woods.last) and len(calibrated(woods.last)) > len(calibrated(calm.last))
     assert max(map(woods.error_m, calibrated(woods.last))) < 12 and not woods.last.rejected_ties
     assert np.median(after[:, 1]) < np.median(without[:, 1]) and (after[:, 0] < after[:, 1]).all()
+    assert restarts or woods.last.kept_sounds["time_s"].min() < START_S + 2 * HOUR_S + 10
     seen = woods.last.sightings
     assert len(np.unique(seen[["array", "array_time_s"]])) == len(seen)
 

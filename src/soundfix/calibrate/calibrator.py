@@ -168,7 +168,7 @@ class Calibrator:
             places["position_m"] *= MIRROR
             places["frame_from_array"] *= MIRROR[:, None]
             known = known._replace(places=places)
-        self._initializer.tied_start.known = known
+        self._initializer.tied_start.known, self._registrar.known_places = known, known.places
 
     def start_again(self, first_id: int) -> bool:
         """Drop the map, and make the next from the reports from this id on. It cannot while a solve runs."""

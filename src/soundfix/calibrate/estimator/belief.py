@@ -65,6 +65,9 @@ PLACED = np.dtype(
         ("sighted_offset_s", "f8"),  # its lead then, with that lead's error and its lag
         ("lag_offset_covariance_s2", "f8", (2, 2)),  # of the lag and that offset, against its neighbours
         ("tested_sigma_m", "f8"),  # with which its reports alone would place it, in its worst direction
+        ("proven_s", "f8"),  # of the newest sound that it fitted in time and in bearing, or 0
+        ("proven_boot", "i8"),
+        ("absent_log_odds", "f8"),  # what the sounds since then say for its being elsewhere
         ("num_direct", "i8"),
         ("num_aimed", "i8"),
         ("is_borrowed", "?"),  # its marginals are a neighbour's

@@ -28,7 +28,7 @@ from soundfix.calibrate.tied.moves import moves_of
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.shared_names import SharedNames
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import (
     NO_ROW,
     UNKNOWN_HEADING_RAD,
@@ -36,6 +36,7 @@ from soundfix.model.calibration import (
     Frame,
     Reason,
     State,
+    are_unconfirmed,
     last_numbers,
 )
 from soundfix.model.known_sound import KnownSound
@@ -83,6 +84,7 @@ class EstimatedMap:
         self._test_sounds: Sequence[KnownSound] = ()
         self._read_s = float(previous.regions["air_time_s"].max(initial=-math.inf)) - _UNREAD_S
         """The reports of before this time were examined before a restart."""
+        self._inherited, self._inherited_s = np.flatnonzero(are_unconfirmed(previous.arrays)), self._read_s
         self._waiting, self._queued = set[int](), np.zeros(0, np.int64)
         """The arrays that wait for an epoch to give them a clock, and those that the last gave none."""
         self._detecting = set[int]()
@@ -233,11 +235,14 @@ class EstimatedMap:
             estimator.detections.examine_again(min(cleared.values()), math.inf)
             self._has_learned = True
 
-    def _add_doubts(self, placements: Table, now_s: float) -> tuple[Frame, Floats]:
-        """Add what no sound has tested to `PLACEMENT` rows. Return the frame, and the added covariances."""
+    def _add_doubts(self, placements: Table, now_s: float) -> tuple[Frame, Floats, Mask]:
+        """Add what no sound has tested to `PLACEMENT` rows.
+
+        Return the frame, the added covariances, and the placements that may have been left.
+        """
         belief, (frame,) = self.belief, self._survey.frames
         if not len(placements) or not frame.origin_lat_lon:
-            return frame, np.zeros((len(placements), 2, 2))
+            return frame, np.zeros((len(placements), 2, 2)), np.zeros(len(placements), bool)
         reboots = reboots_of(self._receipts.runs)
         visited = crews.are_visited(belief, reboots)
         shifts = doubts.doubts_of(belief, self._survey.stays, frame.origin_lat_lon, visited, now_s)
@@ -250,15 +255,19 @@ class EstimatedMap:
         is_doubted = (crews.turn_chances(belief, reboots) > belief.options.faults.withheld_chance) & ~is_held
         placements["heading_sigma_rad"][is_doubted] = UNKNOWN_HEADING_RAD
         placements["provisional"][is_doubted], placements["num_observations"][is_doubted] = True, 0
-        return replace(frame, unconfirmed=shifts.unconfirmed), shifts.covariance_m2 + disputes_m2
+        # A restart forgets which sounds an array missed, so a doubt lasts until a new sound bears it out.
+        is_doubted |= np.isin(placements["array"], self._inherited) & (
+            belief.placements["proven_s"] <= self._inherited_s
+        )
+        return replace(frame, unconfirmed=shifts.unconfirmed), shifts.covariance_m2 + disputes_m2, is_doubted
 
     def _calibration(self, now_s: float, effort: Effort) -> Calibration:
         belief, receipts, survey = self.belief, self._receipts, self._survey
         self._estimator.refresh(effort)
         placements, clocks = tables.placements_of(belief, survey.regions), tables.clocks_of(belief, receipts)
         self._detectors.describe(placements)
-        frame, doubts_m2 = self._add_doubts(placements, now_s)
-        arrays = tables.arrays_of(belief, receipts, clocks, len(self._roster.arrays))
+        frame, doubts_m2, is_doubted = self._add_doubts(placements, now_s)
+        arrays = tables.arrays_of(belief, receipts, clocks, is_doubted, len(self._roster.arrays))
         # A shared name stays in use. One device stands at the tie, and fits leave the other's reports out.
         shared = np.setdiff1d(self._shared_names.arrays, np.flatnonzero(arrays["state"] == State.SUSPECT))
         arrays["reason"][shared] = Reason.SHARED_NAME

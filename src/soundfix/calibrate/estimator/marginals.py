@@ -15,6 +15,7 @@ from soundfix.calibrate.estimator.laws import USUAL_SPEED_MPS
 from soundfix.calibrate.estimator.observations import report_noise
 from soundfix.calibrate.estimator.prediction import predict
 from soundfix.calibrate.estimator.seams import find_seam
+from soundfix.calibrate.estimator.silences import absent_log_odds
 from soundfix.model.arrays import Floats, Ints
 
 _SOUND_SIGMA_M = 4.0  # The other arrays leave a sound's place about so uncertain.
@@ -49,6 +50,18 @@ def summarise(patch: Belief, fit: Fit) -> None:
     placements["tested_sigma_m"], placements["is_stale"] = _tested_sigmas_m(patch, fit), False
     placements["is_borrowed"] = False
     _note_offsets(patch, fit, against)
+    _note_proofs(patch, fit)
+    placements["absent_log_odds"] = absent_log_odds(patch)
+
+
+def _note_proofs(patch: Belief, fit: Fit) -> None:
+    """A report from elsewhere fits a sound's time by chance now and then, but seldom its bearing too."""
+    observations, observed = fit.observations, fit.observations.candidates
+    fits = np.where(np.isnan(observed["azimuth_rad"]), observed["chance"], observed["aimed"]) > 0.5
+    times_s = np.array([sound.time_s for sound in patch.sounds])[observations.sound]
+    rows = np.flatnonzero(fits)[np.argsort(times_s[fits], kind="stable")]
+    patch.placements["proven_s"][observations.placement[rows]] = times_s[rows]
+    patch.placements["proven_boot"][observations.placement[rows]] = observed["boot"][rows]
 
 
 def _tested_sigmas_m(patch: Belief, fit: Fit) -> Floats:

@@ -295,6 +295,10 @@ class FaultOptions:
     shadowed_share: float = 0.15
     stray_share: float = 0.03
     """Of sounds, those that the ground hides from an array, and those beside which it reports a stray."""
+    doubted_log_odds: float = 4.0
+    suspected_log_odds: float = 0.5
+    """An array is `unconfirmed` once sounds give the first odds on its being elsewhere, or the second if
+    there is other cause to think so."""
     absent_log_odds: float = -9.0
     """That an array is not at its place, and cannot be found."""
     at_tie_m: float = 30.0
@@ -407,6 +411,9 @@ class PatchOptions:
 
     most_arrays: int = 100
     most_sounds: int = 60
+    lone_sounds: int = 15
+    lone_s: float = 600.0
+    """Those are the newest, but for so many which no other followed within this time."""
     inner_share: float = 0.75
     """Arrays beyond this share of a patch's radius keep what their own patches gave them."""
     whole_share: float = 0.8

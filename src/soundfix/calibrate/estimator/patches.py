@@ -67,9 +67,13 @@ class Patch:
         places_m = np.reshape([sound.state[:2] for sound in site.sounds], (-1, 2))
         rows = np.flatnonzero(np.linalg.norm(places_m - self.centre_m, axis=1) < self._radius_m)[::-1]
         repeats = np.tril(cdist(places_m[rows], places_m[rows]) < options.spot_m, -1).sum(axis=1)
-        chosen = rows[repeats < options.sounds_per_spot][: options.most_sounds]
+        chosen = rows[repeats < options.sounds_per_spot]
+        # A spell's sounds share one air, so they must not push out all those of other hours.
+        gaps_s = -np.diff([site.sounds[row].time_s for row in chosen], prepend=np.inf)
+        is_later = (gaps_s < options.lone_s) | (np.cumsum(gaps_s >= options.lone_s) > options.lone_sounds)
+        chosen = np.sort(chosen[np.argsort(is_later, kind="stable")[: options.most_sounds]])
         spare = (site.sounds[row] for row in np.setdiff1d(rows, chosen))
-        return [site.sounds[row] for row in chosen[::-1]], [sound for sound in spare if self._holds(sound)]
+        return [site.sounds[row] for row in chosen], [sound for sound in spare if self._holds(sound)]
 
     def _are_needed(self, sounds: list[Sound]) -> Mask:
         """Return the placements that may bear on a fit. Those that ended before all its sounds only stay."""

@@ -8,6 +8,7 @@ from soundfix.calibrate.estimator.gaussians import positive_part
 from soundfix.calibrate.estimator.offsets import foretell
 from soundfix.calibrate.estimator.prediction import frame_from_array
 from soundfix.calibrate.estimator.search import expected_speed_mps
+from soundfix.calibrate.estimator.silences import are_doubted
 from soundfix.calibrate.tied.receipts import AHEAD_S, Receipts, write_lines
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import (
@@ -90,8 +91,8 @@ def clocks_of(belief: Belief, receipts: Receipts) -> Table:
     return np.asarray(clocks[overlaps & ~runs["queued"]])
 
 
-def arrays_of(belief: Belief, receipts: Receipts, clocks: Table, count: int) -> Table:
-    """Return an `ARRAY` row for each array of the roster."""
+def arrays_of(belief: Belief, receipts: Receipts, clocks: Table, is_doubted: Mask, count: int) -> Table:
+    """Return an `ARRAY` row for each array of the roster. The doubted placements are `unconfirmed`."""
     arrays, numbers = np.zeros(count, ARRAY), np.arange(count)
     arrays["boot"], arrays["clock"] = np.append(receipts.runs["boot"], 0)[receipts.present(count)], NO_ROW
     arrays["placement"] = belief.rows_at(numbers, np.inf)
@@ -102,9 +103,8 @@ def arrays_of(belief: Belief, receipts: Receipts, clocks: Table, count: int) -> 
     was_placed = np.isin(numbers, np.append(belief.ties["array"], belief.placements["array"]))
     is_lost = was_placed & (arrays["placement"] == NO_ROW)
     arrays["state"] = np.select([is_timed, is_lost], [State.CALIBRATED, State.SUSPECT], State.CALIBRATING)
-    arrays["state"][is_timed & np.append(_are_unconfirmed(belief), False)[arrays["placement"]]] = (
-        State.UNCONFIRMED
-    )
+    is_unconfirmed = np.append(is_doubted | _are_unconfirmed(belief, arrays["boot"]), False)
+    arrays["state"][is_timed & is_unconfirmed[arrays["placement"]]] = State.UNCONFIRMED
     arrays["reason"] = np.select([is_timed, is_lost], [Reason.NONE, Reason.RESIDUALS], Reason.UNLINKED)
     arrays["refusal"] = np.where(
         ~is_timed & np.isin(numbers, list(receipts.heard)), Refusal.FEW_SPOTS, Refusal.NONE
@@ -133,13 +133,14 @@ def _are_untested(placements: Table, limits: tuple[int, float]) -> Mask:
     return np.asarray((placements["num_direct"] < limits[0]) | (placements["tested_sigma_m"] > limits[1]))
 
 
-def _are_unconfirmed(belief: Belief) -> Mask:
-    """A site with true clocks was surveyed, so its arrays at their ties need no sound to bear them out.
+def _are_unconfirmed(belief: Belief, boots: Ints) -> Mask:
+    """A place is confirmed by reports that fit sounds, and stays so until later sounds speak against it.
 
+    A site with true clocks was surveyed, so its arrays at their ties need no sound to bear them out.
     One that has reported a sound, and has fitted none, is in doubt all the same.
     """
     placements = belief.placements
     is_surveyed = belief.true_clocks & (placements["tie"] != NO_ROW)
     if (is_unproven := is_surveyed & (placements["num_direct"] == 0)).any():
         is_surveyed &= ~(is_unproven & (belief.num_reported() > 0))
-    return np.asarray(_are_untested(placements, _CONFIRMING) & ~is_surveyed)
+    return np.asarray((_are_untested(placements, _CONFIRMING) & ~is_surveyed) | are_doubted(belief, boots))

@@ -173,7 +173,9 @@ class Tying:
     ) -> tuple[list[_Axes], Ints, Floats]:
         """Return a frame's axes in each era of its ties, and what `share_out` does. Most frames have one."""
         working_map, frame_state = self._working_map, self._working_map.frame_states[frame]
-        working_map.restate_placements(working_map.frame_of_placements() == frame, tie_sigma_m=0.0)
+        # One that has yet to be shown keeps the tie that it was placed at, which may be what makes it sharp.
+        is_judged = (working_map.frame_of_placements() == frame) & working_map.placements["shown"]
+        working_map.restate_placements(is_judged, tie_sigma_m=0.0)
         indices, rows = pairs.T
         rows = find_rows(own["id"], working_map.placements["id"][rows])
         indices, rows = indices[rows != NO_ROW], rows[rows != NO_ROW]

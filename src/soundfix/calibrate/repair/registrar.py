@@ -11,17 +11,18 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.repair.shared_step import SharedStep, last_shared_step
 from soundfix.calibrate.repair.amend import Amender
-from soundfix.calibrate.repair.resector import Resector
+from soundfix.calibrate.repair.resector import Resector, Sample, hears_poorly
 from soundfix.calibrate.resect.fit import Fit
-from soundfix.calibrate.stage_options import SAMPLING, STAGES, SearchOptions
+from soundfix.calibrate.stage_options import GATE, SAMPLING, STAGES, SearchOptions
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sampling import is_large, useful_sample, worth_seeking_again
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import PLACED, WorkingMap
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Refusal
+from soundfix.model.tables import find_rows
 
 _LEAST_REPORTS = 10  # fewer never hold enough spots
 _MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
@@ -32,6 +33,7 @@ _THOROUGH_BUDGET_S = 1.0
 # A large map always has arrays on ground too quiet to place them. So when such searches have placed none, the
 # next wait for so many times their cost.
 _REST_RATIO = 300.0
+_TYING_NEIGHBOURS = 6
 _RINGS = 4  # in one round; the map must be solved before it grows much further
 _RING_HALF_RANGES = 1.3  # arrays this near a newcomer are heard again with it
 # An array on the rim has under this share of the neighbours that one at this quantile has.
@@ -58,6 +60,8 @@ class Registrar:
         """By array: how many reports it had sent at its last thorough search."""
         self._next_array, self._rested_s = 0, -np.inf
         self._shared_step: SharedStep | None = None
+        self.known_places = np.zeros(0, PLACED)
+        """As `Known.places`."""
         self.behind = False
         """Whether the last round stopped while it was still placing arrays."""
 
@@ -129,6 +133,8 @@ class Registrar:
         since_id = self._working_map.arrays["since_id"][array]
         if not (sample := resector.sample(array, since_id, _MOST_REPORTS, _SIFTED_REPORTS)):
             return
+        if not thorough and self._seek_at_known_place(sample, resector):
+            return
         step = self._shared_step if self._shared_step and self._shared_step.divides(sample) else None
         has_stepped = False
 
@@ -144,6 +150,33 @@ class Registrar:
         self._amender.settle_first(array, map(search, frames))
         if step and has_stepped:
             step.apply(array, self._working_map, self._intake)
+
+    def _seek_at_known_place(self, sample: Sample, resector: Resector) -> bool:
+        """Place an array at its tie if sounds bear that out, which takes fewer than to find a place."""
+        working_map, known = self._working_map, self.known_places
+        (row,), placements = find_rows(known["array"], np.array([sample.array])), working_map.placements
+        if row == NO_ROW or sample.array in placements["array"]:
+            return False
+        # The frame's axes may have left the ties', so its neighbours show where the place lies in it.
+        rows = working_map.arrays["placement"][known["array"][known["array"] < len(working_map.arrays)]]
+        arms_m = known["position_m"][row] - known["position_m"][: len(rows)][rows != NO_ROW]
+        near = np.argsort(np.vecdot(arms_m, arms_m))[:_TYING_NEIGHBOURS]
+        rows = rows[rows != NO_ROW][near]
+        frames = np.unique(working_map.frame_of_placements()[rows])
+        if len(rows) < _TYING_NEIGHBOURS or len(frames) > 1:
+            return False
+        places_m = placements["position_m"][rows] + arms_m[near]
+        place_m = np.median(places_m, axis=0)
+        scatter_m = np.median(np.linalg.norm((places_m - place_m)[:, :2], axis=1))
+        if (sigma_m := float(max(known["position_sigma_m"][row], scatter_m))) > GATE.withdrawn_sigma_m:
+            return False
+        found = resector.search_at(sample, int(frames[0]), place_m, sigma_m)
+        if isinstance(found, Refusal) or hears_poorly(found):
+            return False
+        self._amender.settle(sample.array, int(frames[0]), found)
+        tie = {name: known[name][row] for name in ("tie_lat_lon", "tie_sigma_m")}
+        working_map.restate_placements(working_map.arrays["placement"][sample.array], **tie)
+        return True
 
     def _hear_around(self, newcomers: Ints, effort: Effort) -> None:
         """Add the landmarks that newcomers make, and sharpen those that they heard."""

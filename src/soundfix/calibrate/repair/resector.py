@@ -181,14 +181,27 @@ class Resector:
             atlas = Atlas(landmarks) if len(landmarks) else None
         if atlas is None:
             return Refusal.NO_MATCH
-        usual = self.receipt_error(frame)
-        clock = usual._replace(offset_s=sample.rough_offset_s + usual.offset_s)
-        wide = Scope(clock._replace(sigma_s=LAG_REACH_S / 2), True, position_m, reach_m)
-        heard = sample.heard[sample.run]
-        path_sigma_s_per_m = self._working_map.calibration.noise.path_sigma_s_per_m
-        found = find_placement(heard, atlas, Scope(clock, False, position_m, reach_m), path_sigma_s_per_m)
+        clock = self._rough_clock(sample, frame)
+        found = self._find(sample, atlas, Scope(clock, False, position_m, reach_m))
         if hears_poorly(found) if isinstance(found, Fit) else thorough:
-            found = find_placement(heard, atlas, wide, path_sigma_s_per_m)
+            wide = Scope(clock._replace(sigma_s=LAG_REACH_S / 2), True, position_m, reach_m)
+            return self._find(sample, atlas, wide)
+        return found
+
+    def search_at(self, sample: Sample, frame: int, place_m: Floats, sigma_m: float) -> Fit | Refusal:
+        """Seek the heading and the clock of an upright array whose place is known to within a sigma."""
+        if not len(landmarks := self.case(sample, frame, place_m).landmarks):
+            return Refusal.NO_MATCH
+        scope = Scope(self._rough_clock(sample, frame), False, place_m, 0.0, sigma_m)
+        return self._find(sample, Atlas(landmarks), scope)
+
+    def _rough_clock(self, sample: Sample, frame: int) -> RoughClock:
+        usual = self.receipt_error(frame)
+        return usual._replace(offset_s=sample.rough_offset_s + usual.offset_s)
+
+    def _find(self, sample: Sample, atlas: Atlas, scope: Scope) -> Fit | Refusal:
+        path_sigma_s_per_m = self._working_map.calibration.noise.path_sigma_s_per_m
+        found = find_placement(sample.heard[sample.run], atlas, scope, path_sigma_s_per_m)
         self._effort.spend(Task.VOTE, atlas.num_votes)
         self._effort.spend(Task.FIT_REPORT, atlas.num_fitted)
         atlas.num_votes = atlas.num_fitted = 0

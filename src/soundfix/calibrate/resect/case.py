@@ -130,7 +130,9 @@ def tabulate_heard(reports: Table, lone: Floats, noise: Noise, wander: float) ->
     if (sensing := sensing_of(doa)) != Sensing.FULL:
         doa, cell_sr = flattened(doa), 2 * _SAME_WAY_RAD * HORIZON_RAD
     same_way = (doa @ doa.T > np.cos(_SAME_WAY_RAD)) @ lone - lone
-    density = np.maximum(same_way / (before[-1] + _EVEN_REPORTS) / cell_sr, 1 / (2 * np.pi * HORIZON_RAD))
+    # The scattered ones weigh as the report does, or they would hide the habits of a stuck array.
+    same_way /= before[-1] + _EVEN_REPORTS * lone
+    density = np.maximum(same_way / cell_sr, 1 / (2 * np.pi * HORIZON_RAD))
     heard["sensing"] = sensing
     heard["chance_hz"] = rate_hz * np.where(aimed, density, 1.0)
     return heard

@@ -90,11 +90,14 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
     """Return the placement and clock that explain an array's `HEARD` rows, if the sounds leave no doubt."""
     prior = FREE_PLACEMENT.copy()
     prior[OFFSET] = atlas.clock_sigma_s(scope)
+    prior[:2] = scope.sigma_m or prior[:2]
     position_m, height_m = (cells * atlas.cell_m for cells in _VOTE_CELLS)
     blur = sigmas(position_m, height_m, *_VOTE_RAD, atlas.cell_s / 2, DRIFT_SIGMA)
 
     def settle(guess: Guess, share: float = 1.0) -> Fit:
         atlas.num_fitted += len(heard) + _FIT_OVERHEAD_REPORTS
+        if scope.sigma_m and scope.centre_m is not None:
+            guess = guess._replace(position_m=scope.centre_m)
         case = Case(heard, atlas.near(guess.position_m), path_sigma_s_per_m)
         return fit(case, guess, prior, share * np.minimum(blur, prior), sigmas())
 

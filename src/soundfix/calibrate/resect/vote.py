@@ -46,6 +46,8 @@ class Scope(NamedTuple):
     centre_m: Floats | None = None
     reach_m: float = 0.0
     """How far from the centre, if there is one."""
+    sigma_m: float = 0.0
+    """If the centre is a known place, its error on each level axis."""
 
 
 class Atlas:

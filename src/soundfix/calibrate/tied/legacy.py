@@ -1,7 +1,7 @@
 """Carries what the estimator knew through the epochs of the two steps, which begin with the present alone.
 
-That is the frame's name, the placements and the clocks that had ended, the record of changes, and the kept
-sounds. The two steps use none of it, so nothing counts twice. After a restart they hold the past themselves.
+That is the frame's name and level, the placements and clocks that had ended, the record of changes, and the
+kept sounds. The two steps use none of it, so nothing counts twice. After a restart they hold the past.
 """
 
 from dataclasses import replace
@@ -13,12 +13,13 @@ from soundfix.calibrate.epochs.publish import is_draft
 from soundfix.calibrate.epochs.straying import Straying
 from soundfix.calibrate.georeference.tying import SAME_AXES_M
 from soundfix.calibrate.state.working_map import array_time_s
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, Frame
 from soundfix.model.tables import joined, renumbering
 
 _AGREEING_SHARE = 0.75  # The other arrays may have had wrong ties.
 _LEAST_SHARED = 3
+_SAME_LEVEL_M = 5.0  # Epochs are stored as differences, so a lesser change of level is let be.
 
 
 class Legacy:
@@ -28,6 +29,7 @@ class Legacy:
         """Begin from the last epoch of the estimator. Unless it `has_past`, the two steps resume this one."""
         self._last, self._straying = published, Straying(published)
         self._earlier, self._now_s = published if has_past else Calibration(), now_s
+        self._rise_m = 0.0
         self._heir = "" if has_past or not published.frames else main_frame(published)[1].name
         self._frame = main_frame(published)[1] if has_past or len(published.sightings) else None
         """As the site knows the frame that the two steps call `_heir`. None once no frame agrees with it."""
@@ -45,7 +47,7 @@ class Legacy:
         frames = list(found.frames)
         frames[row] = replace(frames[row].named(self._frame.name), num_joins=self._frame.num_joins)
         found = replace(
-            _with_past(found, row, self._earlier, self._now_s),
+            _with_past(self._levelled(found, row), row, self._earlier, self._now_s),
             frames=tuple(frames),
             kept_sounds=last.kept_sounds,
             sightings=last.sightings,
@@ -53,6 +55,15 @@ class Legacy:
         )
         self._last = self._straying.noted(found)
         return self._last
+
+    def _levelled(self, found: Calibration, frame: int) -> Calibration:
+        """No sound shows the height that all arrays share, so the frame keeps the level that it had."""
+        rises_m = _apart_m(self._last, found, frame)[:, 2]
+        if len(rises_m) and abs(np.median(rises_m) - self._rise_m) > _SAME_LEVEL_M:
+            self._rise_m = float(np.median(rises_m))
+        placements = found.placements.copy()
+        placements["position_m"][frames_of(found) == frame, 2] += self._rise_m
+        return replace(found, placements=placements)
 
     def _find_heir(self, found: Calibration) -> None:
         """The two steps rename a frame when it takes in another, though ties keep its axes as they were."""
@@ -76,14 +87,16 @@ def frames_of(calibration: Calibration) -> Ints:
 
 
 def _agree(last: Calibration, found: Calibration, frame: int) -> bool:
+    is_near = np.linalg.norm(_apart_m(last, found, frame)[:, :2], axis=1) < SAME_AXES_M
+    return bool(len(is_near) >= _LEAST_SHARED and is_near.mean() >= _AGREEING_SHARE)
+
+
+def _apart_m(last: Calibration, found: Calibration, frame: int) -> Floats:
+    """Return (n, 3): from each present place in a frame to where its array last was."""
     then = last.placements[last.placements["until_s"] == np.inf]
     now = found.placements[(frames_of(found) == frame) & (found.placements["until_s"] == np.inf)]
     _, old, new = np.intersect1d(then["array"], now["array"], return_indices=True)
-    apart_m = then["position_m"][old] - now["position_m"][new]
-    if len(apart_m) < _LEAST_SHARED:
-        return False
-    is_near = np.linalg.norm(apart_m[:, :2], axis=1) < SAME_AXES_M
-    return bool(is_near.mean() >= _AGREEING_SHARE and abs(np.median(apart_m[:, 2])) < SAME_AXES_M)
+    return np.asarray(then["position_m"][old] - now["position_m"][new])
 
 
 def _with_changes(found: Calibration, earlier: Table) -> Calibration:
