@@ -6,12 +6,12 @@ import sys
 SCRIPT = """
 from soundfix.calibrate.estimator import beam
 from soundfix.calibrate.link import headings
-from soundfix.calibrate.tracking import plain_sounds
+from soundfix.calibrate.tracking import plain_search
 from soundfix.cli.compile import WARM_UPS
 
 for warm_up in WARM_UPS:
     warm_up()
-assert beam._search.signatures and headings._bearing_odds.signatures and plain_sounds._find.signatures
+assert beam._search.signatures and headings._bearing_odds.signatures and plain_search.find_sounds.signatures
 """
 
 

@@ -9,7 +9,8 @@ from soundfix.calibrate.estimator.offsets import foretell
 from soundfix.calibrate.estimator.prediction import frame_from_array
 from soundfix.calibrate.estimator.search import expected_speed_mps
 from soundfix.calibrate.estimator.silences import are_doubted
-from soundfix.calibrate.tied.receipts import AHEAD_S, Receipts, write_lines
+from soundfix.calibrate.tied.lead_fit import AHEAD_S, write_lines
+from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import (
     ARRAY,

@@ -26,9 +26,9 @@ from soundfix.calibrate.tied.coincidence import share_hearing_together
 from soundfix.calibrate.tied.contest import Contest
 from soundfix.calibrate.tied.handover import Places, handed_back, with_surveyed_starts
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS, Stay, read_survey
+from soundfix.calibrate.tied.lead_fit import MEMORY_S
 from soundfix.calibrate.tied.legacy import Legacy, frames_of, main_frame
 from soundfix.calibrate.tied.plan import is_from_ties
-from soundfix.calibrate.tied.receipts import MEMORY_S
 from soundfix.calibrate.tied.traffic import Traffic
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Table
