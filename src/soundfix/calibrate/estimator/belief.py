@@ -6,6 +6,7 @@ is published until then. Times are array times less their clocks' leads: see `ti
 
 import math
 from dataclasses import dataclass, field, replace
+from functools import cache
 
 import numpy as np
 from scipy.spatial.distance import cdist
@@ -222,7 +223,8 @@ class Belief:
 
     def wind_variance_mps2(self) -> float:
         """Return the variance of the newest sound's wind along one axis, before any report."""
-        return float(self.wind_covariance_mps2(np.zeros(1), 0.0)[0, 0])
+        variances, shares = _wind_variances_mps2(self.options.priors)
+        return float(variances @ self.learned.shares.get("wind", shares))
 
     def wind_covariance_mps2(self, times_s: Floats, newest_s: float) -> Floats:
         """Return the prior covariance of the wind along one axis among some times."""
@@ -241,6 +243,12 @@ def wind_priors(
     gale = np.outer(risen_mps, risen_mps) * ((1 - gusts) * weather + gusts * own)
     shares = np.outer([1 - options.gale_share, options.gale_share], options.wind_shares)
     return usual + [each + gale for each in usual], tuple(shares.ravel())
+
+
+@cache
+def _wind_variances_mps2(options: PriorOptions) -> tuple[Floats, tuple[float, ...]]:
+    covariances, shares = wind_priors(options, np.zeros(1), 0.0)
+    return np.ravel(covariances), shares
 
 
 def new_label(placements: Table, column: str, array: int) -> int:

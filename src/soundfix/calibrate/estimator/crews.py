@@ -64,7 +64,8 @@ def are_visited(belief: Belief, reboots: Table) -> Mask:
         np.flatnonzero(belief.placements["until_s"] == np.inf),
     )
     own, newest = belief.placements[rows], newest_of(reboots, belief.placements["array"][rows])
-    before_s = newest_of(reboots[~np.isin(reboots, newest)], own["array"])["on_s"]
+    earlier = reboots[reboots["on_s"] < newest_of(reboots, reboots["array"])["on_s"]]
+    before_s = newest_of(earlier, own["array"])["on_s"]
     is_rare = (newest["on_s"] - newest["off_s"] < _BRIEF_S) & ~(before_s > newest["on_s"] - _HABIT_S)
     if is_rare.sum() < _SHORTEST_ROUTE:
         return visited

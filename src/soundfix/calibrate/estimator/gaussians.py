@@ -2,11 +2,10 @@
 
 import numpy as np
 from scipy.linalg import lapack
-from scipy.sparse import csr_array
 from scipy.spatial.distance import cdist
 
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled, compiled_unchecked
 from soundfix.model.vectors import dot, turned
 
 _JITTER = 1e-11  # on a diagonal of ones, against rounding
@@ -37,20 +36,21 @@ def inverse_by_parts(matrix: Floats, triples: Ints) -> Floats:
     """
     within, rest = (triples[:, :, None], triples[:, None]), np.setdiff1d(np.arange(len(matrix)), triples)
     alone = np.asarray(np.linalg.inv(matrix[within]), np.float64)
-    reduced, entries, rows, columns = _eliminate(matrix, triples, alone, rest)
-    spread = csr_array((entries, (rows, columns)), (len(matrix), len(rest)))
-    result = spread @ (spread @ inverse(reduced)).T
+    reduced, gains, tied, starts = _eliminate(matrix, triples, alone, rest)
+    result = _expand(inverse(reduced), gains, tied, starts, triples, rest)
     result[within] += alone
-    return np.asarray(result)
+    return result
 
 
 @compiled
 def _eliminate(matrix: Floats, triples: Ints, alone: Floats, rest: Ints) -> tuple[Floats, Floats, Ints, Ints]:
-    """Return the Schur complement, and the entries of the matrix that gives all unknowns from the rest."""
-    size = count = len(rest)
-    reduced, most = np.empty((size, size)), size * (1 + triples.size)
-    entries, rows, columns = np.empty(most), np.empty(most, np.int64), np.empty(most, np.int64)
-    entries[:size], rows[:size], columns[:size] = 1.0, rest, np.arange(size)
+    """Return the Schur complement, and how the triples follow the rest.
+
+    That is (k, 3) gains, the column of each, and the first of them for each triple.
+    """
+    size, count, starts = len(rest), 0, np.zeros(len(triples) + 1, np.int64)
+    reduced, most = np.empty((size, size)), size * len(triples)
+    all_gains, columns = np.empty((most, 3)), np.empty(most, np.int64)
     for row in range(size):
         for column in range(size):
             reduced[row, column] = matrix[rest[row], rest[column]]
@@ -74,10 +74,40 @@ def _eliminate(matrix: Floats, triples: Ints, alone: Floats, rest: Ints) -> tupl
                 reduced[tied[one], tied[other]] -= dot(
                     gains, (ties[other, 0], ties[other, 1], ties[other, 2])
                 )
+            all_gains[count, 0], all_gains[count, 1], all_gains[count, 2] = gains
+            columns[count] = tied[one]
+            count += 1
+        starts[triple + 1] = count
+    return reduced, all_gains[:count], columns[:count], starts
+
+
+@compiled_unchecked
+def _expand(reduced: Floats, gains: Floats, tied: Ints, starts: Ints, triples: Ints, rest: Ints) -> Floats:
+    """Return the covariance of all unknowns, from that of the rest. The indices are `_eliminate`'s own."""
+    size = len(rest) + triples.size
+    result, rows = np.empty((size, size)), np.empty((3, len(rest)))
+    for row in range(len(rest)):
+        for column in range(len(rest)):
+            result[rest[row], rest[column]] = reduced[row, column]
+    for triple in range(len(triples)):
+        rows[:] = 0.0
+        for k in range(starts[triple], starts[triple + 1]):
             for part in range(3):
-                entries[count], rows[count], columns[count] = -gains[part], triples[triple, part], tied[one]
-                count += 1
-    return reduced, entries[:count], rows[:count], columns[:count]
+                gain, own, other = gains[k, part], rows[part], reduced[tied[k]]
+                for column in range(len(rest)):
+                    own[column] -= gain * other[column]
+        for part in range(3):
+            at, own = triples[triple, part], rows[part]
+            for column in range(len(rest)):
+                result[at, rest[column]] = result[rest[column], at] = own[column]
+            for earlier in range(triple + 1):
+                x = y = z = 0.0
+                for k in range(starts[earlier], starts[earlier + 1]):
+                    value = own[tied[k]]
+                    x, y, z = x - value * gains[k, 0], y - value * gains[k, 1], z - value * gains[k, 2]
+                for axis, value in enumerate((x, y, z)):
+                    result[at, triples[earlier, axis]] = result[triples[earlier, axis], at] = value
+    return result
 
 
 def correlation(points: Floats, scale: float) -> Floats:

@@ -4,11 +4,10 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from soundfix.calibrate.estimator.laws import VAGUE_FADE, WILD_SHARE, bearing_ratio, detection
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.jit import compiled
 
 ARRIVAL = np.dtype(
@@ -48,7 +47,17 @@ def lattice_m(arrays_m: Floats, cell_m: float, beyond_m: float) -> Floats:
         return np.unique(np.concatenate(boxes), axis=0)
     axes = (np.arange(start, stop + 1) for start, stop in zip(low, high, strict=True))
     cells_m = cell_m * np.stack(np.meshgrid(*axes), axis=-1).reshape(-1, 2)
-    return np.asarray(cells_m[KDTree(arrays_m).query(cells_m)[0] < beyond_m])
+    is_near = np.zeros((high - low + 1).astype(int)[::-1], bool)
+    _mark_discs(np.ascontiguousarray(arrays_m / cell_m - low), beyond_m / cell_m, is_near)
+    return np.asarray(cells_m[is_near.ravel()])
+
+
+@compiled
+def _mark_discs(centres: Floats, radius: float, is_near: Mask) -> None:
+    for x, y in centres:
+        for row in range(max(math.ceil(y - radius), 0), min(math.ceil(y + radius), len(is_near))):
+            half = math.sqrt(max(radius**2 - (row - y) ** 2, 0.0))
+            is_near[row, max(math.floor(x - half) + 1, 0) : max(math.ceil(x + half), 0)] = True
 
 
 def log_silence(cells_m: Floats, arrays_m: Floats, half_range_m: float) -> Floats:

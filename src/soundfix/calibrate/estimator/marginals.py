@@ -91,7 +91,9 @@ def _note_offsets(patch: Belief, fit: Fit, against: Floats) -> None:
     slopes[:, :, LAG : TERMS * count : TERMS] = against[:, None]
     terms = observations.index[rows, 2 * TERMS :]
     slopes[sighted[:, None], 1, terms] = observations.clock_slopes[rows]
-    spread = (slopes.reshape(2 * count, -1) @ fit.covariance).reshape(slopes.shape)
+    used = np.flatnonzero(slopes.any(axis=(0, 1)))
+    slopes = slopes[:, :, used]
+    spread = (slopes.reshape(2 * count, -1) @ fit.covariance[np.ix_(used, used)]).reshape(slopes.shape)
     placements["lag_offset_covariance_s2"] = spread @ slopes.mT
     placements["sighted_array_time_s"] = np.nan
     placements["sighted_array_time_s"][sighted] = observed["array_time_s"][rows]

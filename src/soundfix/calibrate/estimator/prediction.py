@@ -53,7 +53,12 @@ class Prediction(NamedTuple):
 
 def frame_from_array(states: Floats) -> Floats:
     """Return the (n, 3, 3) orientations of some placements' states."""
-    return np.asarray(Rotation.from_euler("XYZ", states[:, TILT_X : HEADING + 1]).as_matrix())
+    angles = states[:, TILT_X : HEADING + 1].T
+    (cx, cy, cz), (sx, sy, sz) = np.cos(angles), np.sin(angles)
+    first = cy * cz, -cy * sz, sy
+    second = cx * sz + sx * sy * cz, cx * cz - sx * sy * sz, -sx * cy
+    third = sx * sz - cx * sy * cz, sx * cz + cx * sy * sz, cx * cy
+    return np.column_stack([*first, *second, *third]).reshape(-1, 3, 3)
 
 
 def angles_of(orientations: Floats) -> Floats:

@@ -17,7 +17,7 @@ from soundfix.calibrate.estimator.rearranging import Order, Run
 from soundfix.calibrate.estimator.reboots import newest_of
 from soundfix.calibrate.estimator.shuffles import shuffled_runs
 from soundfix.calibrate.state.effort import Effort
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW
 
 _REFINEMENTS = 3
@@ -64,12 +64,7 @@ class _Trial:
         is_moved = self.is_change[:, None] & (layouts.times_s > order.since_s[:, None])
         self.moved_m = layouts.present_m.copy()
         self.moved_m[rows] = np.where(is_moved[..., None], targets_m[:, None], layouts.present_m[rows])
-        # A small outpost that was set aside would have no sounds by which to return.
-        group = connected_components(cdist(now_m, now_m) < belief.learned.half_range_m)[1]
-        is_heard = np.bincount(group, layouts.has_heard[rows]) > 0
-        self._can_return = (is_heard | (np.bincount(group) >= self._options.burst_hearers))[group]
-        self._can_return |= np.isnan(now_m[:, 0])
-        self._present_m = present[-1, :2]
+        self._present_m, self._half_range_m = present[-1, :2], belief.learned.half_range_m
         self._present = layouts.log_likelihoods(layouts.present_m, present, self._since_s).sum()
 
     def refined(self, fixes: Floats, effort: Effort) -> list[Run]:
@@ -110,7 +105,7 @@ class _Trial:
             self._order.targets.copy(),
             np.flatnonzero((chances > self._options.doubted_chance) & self.is_change),
         )
-        rows = rows[self._can_return[rows]]
+        rows = rows[self._can_return()[rows]]
         targets["state"][chances < self._options.sure_chance] = np.nan
         return [
             Run(
@@ -121,6 +116,14 @@ class _Trial:
                 fixes[-1, :2] - self._present_m,
             )
         ]
+
+    def _can_return(self) -> Mask:
+        """A small outpost that was set aside would have no sounds by which to return."""
+        now_m = self._layouts.present_m[self._rows, -1]
+        group = connected_components(cdist(now_m, now_m) < self._half_range_m)[1]
+        is_heard = np.bincount(group, self._layouts.has_heard[self._rows]) > 0
+        is_ample = np.bincount(group) >= self._options.burst_hearers
+        return np.asarray((is_heard | is_ample)[group] | np.isnan(now_m[:, 0]))
 
 
 def _span_chances(gains: Floats, end_log_odds: float) -> Floats:

@@ -193,7 +193,7 @@ class Receipts:
             waits = self._remembered[receipts["run"]] & are_queued(receipts)
             late = receipts[waits]
             waits[waits] = least_delays_s(late) > clock_sigma_s(self.runs[late["run"]], made_s(late))
-            taken = receipts[~waits]
+            taken = receipts.compress(~waits)
             resumed = np.unique(taken["run"][self.runs["stored"][taken["run"]]])
             self._receipts = joined(standing_for(self.runs, resumed), taken)
             self._extend(taken[self._remembered[taken["run"]]])
@@ -243,7 +243,7 @@ class Receipts:
         """End each run whose newest receipts show a step, and give those receipts to a new run."""
         receipts = self._receipts
         ended = self._remembered
-        single = receipts[(receipts["pooled"] == 0) & (self.runs["fitted"] | ended)[receipts["run"]]]
+        single = receipts.compress((receipts["pooled"] == 0) & (self.runs["fitted"] | ended)[receipts["run"]])
         lasting = ended | (np.bincount(receipts["run"], receipts["pooled"], len(self.runs)) > 0)
         for first, step_s in find_steps(
             single, self.runs, self._leads.law, np.exp(self._leads.log_scatters), lasting
@@ -263,7 +263,7 @@ class Receipts:
             (receipts["pooled"] == 0) & ~receipts["coarse"] & (receipts["beat"] | (not has_beats(receipts)))
         )
         step = find_slight_step(
-            receipts[single & usable[receipts["run"]]],
+            receipts.compress(single & usable[receipts["run"]]),
             self.runs,
             self._leads.law.spread_s,
             self._leads.crystals,
@@ -326,7 +326,7 @@ class Receipts:
             weighed = (each[old] for each in self._leads.weigh(receipts, runs))
             self._receipts = joined(pooled_by_hour(receipts[old], *weighed), receipts[kept & ~old])
         else:
-            self._receipts = receipts[kept]
+            self._receipts = receipts.compress(kept)
         if not (remembered := newest | (idle_s < CLOCK_MEMORY_S + _DAY_S)).all():
             self.runs, self._receipts["run"] = (
                 runs[remembered],

@@ -14,6 +14,7 @@ import numpy as np
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.runs import leads_s, least_delays_s, made_s
 from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.tables import stable_order
 
 SLIGHT_S = 0.06, 0.4
 """A slighter step moves a fix by under 10 m, and each clock shows a greater one alone."""
@@ -55,13 +56,15 @@ class _Series(NamedTuple):
 def find_slight_step(receipts: Table, runs: Table, spread_s: float, crystals: Crystals) -> SlightStep | None:
     """Return the step, if any, that some single `RECEIPT` rows of fitted runs show."""
     usual = np.abs(least_delays_s(receipts)) < _USUAL_SPREADS * spread_s + SLIGHT_S[1]
-    receipts = receipts[usual & (receipts["received_s"] > receipts["received_s"].max(initial=0) - _LONGEST_S)]
-    receipts = receipts[np.bincount(receipts["run"])[receipts["run"]] >= _FEWEST_RECEIPTS]
+    receipts = receipts.compress(
+        usual & (receipts["received_s"] > receipts["received_s"].max(initial=0) - _LONGEST_S)
+    )
+    receipts = receipts.compress(np.bincount(receipts["run"])[receipts["run"]] >= _FEWEST_RECEIPTS)
     if len(rows := np.unique(receipts["run"])) < 2 * _FEWEST_RUNS or not np.ptp(receipts["received_s"]):
         return None
-    receipts = receipts[np.argsort(receipts["run"], kind="stable")]
+    receipts = receipts.take(stable_order(receipts["run"]))
     run, now_s = rows.searchsorted(receipts["run"]), float(receipts["received_s"].max())
-    gains_s = receipts["lead_s"] - leads_s(runs[receipts["run"]], made_s(receipts))
+    gains_s = receipts["lead_s"] - leads_s(runs.take(receipts["run"]), made_s(receipts))
     series = _Series(run, receipts["received_s"] - now_s, gains_s)
     edges_s = np.linspace(series.ages_s.min(), 0.0, _NUM_POOLS + 1)[1:-1]
     steps_s, sigmas_s = _steps_s(series, edges_s, np.arange(len(edges_s)), crystals)

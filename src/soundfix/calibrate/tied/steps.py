@@ -30,7 +30,7 @@ def find_steps(
     says, by array, how much more than the law its delays are spread. The `remembered` runs' lines rest on
     receipts that are no longer in hand.
     """
-    delays_s, own = least_delays_s(receipts), runs[receipts["run"]]
+    delays_s, own = least_delays_s(receipts), runs.take(receipts["run"])
     scatters = np.maximum(scatters[own["array"]], 1.0)
     spreads_s = law.spread_s * scatters
     margins_s = np.maximum(spreads_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * clock_sigma_s(
