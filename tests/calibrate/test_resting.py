@@ -18,7 +18,7 @@ from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world, true_calibration
 from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m
-from tests.support.open_bugs import open_bug
+from tests.support.open_bugs import open_case
 
 FAULT_S = 70.0
 
@@ -114,10 +114,10 @@ def test_an_array_that_changes_without_a_reboot_is_mended_within_two_minutes(kin
     assert mended_s < 120 and set(drive.last.changes["array"]) == set(array)
 
 
-@open_bug("journal/a-sleeping-calibrator.md")
-def test_a_move_on_ground_that_has_a_sound_every_ten_seconds_is_noticed_within_two_minutes():
+@pytest.mark.parametrize("rank", [0, open_case(5, reason="journal/a-sleeping-calibrator.md")])
+def test_a_move_on_ground_that_has_a_sound_every_ten_seconds_is_noticed_within_two_minutes(rank):
     world, true = site()
-    array, moved_s = central(world, 1), 20.0
+    array, moved_s = central(world, rank + 1)[-1:], 20.0
     spoil(reports := world.reports.copy(), world, Fault("move", moved_s, array, np.array([150.0 + 0j])))
     is_near = np.abs(world.events["position_m"][:, :2] @ [1, 1j] - true_xy(world)[array]) < 1000
     is_hushed = np.append(is_near & (np.arange(len(is_near)) % 12 > 0), False)

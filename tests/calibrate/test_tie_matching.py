@@ -12,6 +12,7 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.epoch import Epoch
+from tests.support.calibrate.driving import calibrated
 from tests.support.calibrate.tied_map import ALL, FIRST_SHOT_M, assert_located
 from tests.support.calibrate.tied_mending import swap_the_west, taught
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
@@ -211,6 +212,11 @@ def test_ellipses_cover_a_slip_along_a_line_once_its_end_has_shown():
 
 def test_no_right_tie_is_exchanged_along_a_line():
     assert all(array < 18 for array, cause in along_a_road(10).last.rejected_ties if cause == EXCHANGED)
+
+
+def test_no_array_is_called_calibrated_at_a_slipped_tie_along_a_line():
+    woods = along_a_road(10)
+    assert all(woods.error_m(array) < 50 for array in calibrated(woods.last))
 
 
 @open_bug("journal/matching-arrays-with-ties.md#open")

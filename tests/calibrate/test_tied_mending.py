@@ -1,6 +1,7 @@
 """Whatever a map from ties has learned, it has a way back."""
 
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -95,11 +96,25 @@ def test_a_move_and_a_turn_are_listed_as_changes_and_outlast_a_restart():
         woods.wait(HOUR_S)
 
 
+@cache
+def with_a_corner_tie_too_far_out():
+    """Return the site after 40 shots, its corner array, and that array's line after each."""
+    array, place = max(Woods(3).places.items(), key=lambda each: abs(each[1]))
+    woods, lines = Woods(3, wrong_m={array: 100 * place / abs(place)}).wait(3 * HOUR_S), []
+    for _ in range(40):
+        woods.fire()
+        lines.append((calibration_lines(1, 0.0, woods.last, woods.roster)[array], woods.error_m(array)))
+    return woods, array, lines
+
+
+def test_a_corner_array_whose_tie_is_too_far_out_is_unconfirmed_and_inside_its_ellipse():
+    for line, error_m in with_a_corner_tie_too_far_out()[2]:
+        assert line.state == "unconfirmed" and error_m < line.ellipse.semi_major_m
+
+
 @open_bug("journal/bugs/unchecked-tie-called-calibrated.md")
 def test_a_tie_that_puts_a_corner_array_too_far_out_is_set_aside():
-    array, place = max(Woods(3).places.items(), key=lambda each: abs(each[1]))
-    woods = Woods(3, wrong_m={array: 100 * place / abs(place)}).wait(3 * HOUR_S)
-    woods.volley(40)
+    woods, array, _ = with_a_corner_tie_too_far_out()
     assert [each for each, _ in woods.last.rejected_ties] == [array]
 
 

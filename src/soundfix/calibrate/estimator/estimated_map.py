@@ -45,6 +45,7 @@ from soundfix.model.tie import Tie
 
 _DEFAULTS = EstimatorOptions()
 _CLOCK_OBSERVATIONS = 30  # An array's clock costs as much to fit as so many observations.
+_UNCONFIRMED_SIGMA_M = 50.0  # An array that a rival layout puts so far away is not `calibrated`.
 _UNREAD_S = 30.0  # An epoch may lack the sounds of so long before it.
 
 
@@ -256,10 +257,12 @@ class EstimatedMap:
         placements["heading_sigma_rad"][is_doubted] = UNKNOWN_HEADING_RAD
         placements["provisional"][is_doubted], placements["num_observations"][is_doubted] = True, 0
         # A restart forgets which sounds an array missed, so a doubt lasts until a new sound bears it out.
-        is_doubted |= np.isin(placements["array"], self._inherited) & (
-            belief.placements["proven_s"] <= self._inherited_s
+        proven_s, added_m2 = belief.placements["proven_s"], shifts.covariance_m2 + disputes_m2
+        is_doubted |= (
+            np.isin(placements["array"], self._inherited) & (proven_s > 0) & (proven_s <= self._inherited_s)
         )
-        return replace(frame, unconfirmed=shifts.unconfirmed), shifts.covariance_m2 + disputes_m2, is_doubted
+        is_doubted |= np.trace(added_m2, axis1=1, axis2=2) > _UNCONFIRMED_SIGMA_M**2
+        return replace(frame, unconfirmed=shifts.unconfirmed), added_m2, is_doubted
 
     def _calibration(self, now_s: float, effort: Effort) -> Calibration:
         belief, receipts, survey = self.belief, self._receipts, self._survey

@@ -90,6 +90,10 @@ class Merger:
             waiting = [frame for frame in waiting if frame in self._working_map.frames()]
         for frame in waiting:
             self._withhold(frame)
+        # A place that has been left doubles no sound, and the past needs it.
+        is_seamed = np.array([each.seamed for each in self._working_map.frame_states], bool)
+        is_left = self._working_map.placements["until_s"] < np.inf
+        self._working_map.withhold(is_left & ~is_seamed[self._working_map.frame_of_placements()], False)
 
     def on_probation(self, now_s: float) -> Mask:
         """Return the placements whose frames are not to be published yet."""

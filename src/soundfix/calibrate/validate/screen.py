@@ -29,6 +29,8 @@ _FIRST_SHARE = 0.2
 _USUAL_SHARES = (0.15, 0.6)
 _CHANGED_SHARE = 0.8  # One that has changed still matches a few sounds, near and far, by chance.
 _CHANGED_NATS = 9.0
+# On quiet ground those odds take minutes. A run that has lasted so long is audited at each miss beyond these.
+_SLOW_RUN_S, _SLOW_NATS = 25.0, 3.5
 _WILD_SIGMAS = 3.0  # A report that is so far out in time or bearing counts as a miss.
 # A conflict, a shortfall and a strain: the nats at which plain sounds have a place heard whole, and those at
 # which it then ends the rest. The first rise each time that it does not, and fall again look by look.
@@ -71,6 +73,7 @@ class Screen:
         is_wild = (np.abs(matches["residual"][:, :2]) > _WILD_SIGMAS * matches["sigma"][:, :2]).any(axis=1)
         sound = np.append(matches["sound"], misses["sound"])
         order, places = stable_order(sound), recast(heard.sounds, LANDMARK)
+        before = runs["nats"].copy()
         _follow_runs(
             np.append(heard.reports["array"], misses["array"])[order],
             np.append(is_wild, np.ones(len(misses), bool))[order],
@@ -78,8 +81,10 @@ class Screen:
             spot_weights(places, places, per_spot=1)[sound[order]],
             runs,
         )
-        changed = np.flatnonzero(runs["nats"] > _CHANGED_NATS)
-        runs["nats"][changed] = 0.0
+        is_slow = runs["since_s"] < places["time_s"].max(initial=-np.inf) - _SLOW_RUN_S
+        is_slow &= runs["nats"] > np.maximum(before, _SLOW_NATS)
+        changed = np.flatnonzero((is_sure := runs["nats"] > _CHANGED_NATS) | is_slow)
+        runs["nats"][is_sure] = 0.0
         changed = changed[working_map.arrays["misfit"][changed] <= MISFIT_ALARM]
         since_ids = [self._intake.first_id_after(since_s) for since_s in runs["since_s"][changed]]
         working_map.suspect(changed, 2 * MISFIT_ALARM, np.array(since_ids, np.int64))
