@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from bench.geometry_problem import errors
-from soundfix.calibrate.solve.stages import refine
+from soundfix.calibrate.solve.stages import calibrate, refine
 from soundfix.calibrate.solve.ties import tie_rows
 from soundfix.calibrate.solve.uncertainty import assess
 from tests.support.calibrate.solve.scene import clean_scene, noisy
@@ -39,3 +39,14 @@ def test_ties_in_both_parts_straighten_a_hinge_even_if_one_is_wrong():
     held = refine(problem).fitted
     assert worst_error_m(held, truth) < worst_error_m(loose, truth) / 2
     assert np.median(bending_m(assess(held))) < np.median(bending_m(assess(loose))) / 2
+
+
+def test_phone_fixes_for_every_array_leave_the_first_two_steps_their_size_and_shape():
+    truth = clean_scene(dumbbell())
+    problem, places_m = noisy(truth), truth.poses["position_m"][:, :2]
+    problem.poses["tie_m"] = places_m + np.random.default_rng(1).normal(0, 4, places_m.shape)
+    problem.poses["tie_sigma_m"] = 4.0
+    steps = calibrate(problem)
+    for fitted in (steps.directions.fitted, steps.timing.fitted):
+        assert fitted.poses["position_m"][:, :2].std(axis=0) == pytest.approx(places_m.std(axis=0), rel=0.03)
+        assert worst_error_m(fitted, truth) < 50

@@ -61,7 +61,12 @@ def fit_timing(problem: Problem, workers: Workers | None = None) -> Solution:
     air["wind_mps"] = problem.air["wind_mps"][sounds["air"]].mean(axis=0)
     air["speed_sigma_mps"], air["wind_sigma_mps"] = air["speed_mps"] / 2, 0.0
     sounds["air"], clocks["drift_sigma"] = 0, 0.0
-    start = replace(problem, clocks=clocks, air=air, sounds=sounds, observations=heard, outdoors=False)
+    # No report holds the poses in this step, so ties alone would move them.
+    poses = problem.poses.copy()
+    poses["tie_sigma_m"] = np.inf
+    start = replace(
+        problem, poses=poses, clocks=clocks, air=air, sounds=sounds, observations=heard, outdoors=False
+    )
     weighting = Weighting(np.inf, 1.0, problem.direction_dof, problem.time_dof, 0.0, False)
     solution = descend(System(start, workers), weighting, _ROUGHLY)
 

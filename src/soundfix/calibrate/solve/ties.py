@@ -48,6 +48,7 @@ def tie_rows(now: Problem) -> tuple[sparse.csr_array, Floats]:
         miss_m2 = np.square(error / root).reshape(-1, 2).sum(axis=1)
     columns = split(now, np.arange(size))[0][tied, :2].ravel()
     rows = sparse.csr_array((root, (np.arange(len(root)), columns)), shape=(len(root), size))
-    if is_dense:
+    # Directions alone show no size, so a free similarity would shrink the frame, and its misses with it.
+    if is_dense and (now.observations["time_sigma_s"] < np.inf).any():
         rows = sparse.csr_array(np.eye(len(root)) - absorbed @ absorbed.T) @ rows
     return rows, error
