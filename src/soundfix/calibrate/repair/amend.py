@@ -30,6 +30,7 @@ _LEAST_OFFSET_SIGMA_S = 1e-3  # paths' biases leave as much, however many sounds
 # Within this distance plus so many sigmas, a move cannot be told from the map's error.
 _SAME_SPOT_M = 2.0
 _SAME_SPOT_SIGMAS = 3.0
+_KEPT_PLACE_M = 15.0  # A sharp place may rest on too few spots, so a farther fit replaces it however vague.
 YOUNG_SUPPORT = 60
 """A resection on fewer sounds is reviewed when its reports have doubled."""
 RECHECK_REPORTS = 6
@@ -149,6 +150,11 @@ class Amender:
         working_map.clear_watch(array)
         working_map.cancel_review(array)
         if not refusal_of(found):
+            # A place that rests on a tie or on other sounds too is kept, unless these disagree.
+            is_vaguer = _OVERFIT * found.sigmas[:2].max() > placed["position_sigma_m"][0]
+            is_near = math.dist(found.guess.position_m[:2], placed["position_m"][0, :2]) < _KEPT_PLACE_M
+            if is_vaguer and is_near and _is_same_spot(placed[0], found):
+                found = _on_the_spot(placed[0], found)
             # A short move can pass for a turn at first, and a turn for a move.
             past = working_map.placements[working_map.placements["until_s"] == placed["from_s"]]
             for old in past[
