@@ -164,3 +164,23 @@ def test_a_shower_after_a_spell_does_not_cost_the_estimator_its_sightings():
     while not is_from_ties(woods.wait(300).last):
         assert woods.now_s < 6 * HOUR_S
     assert has_heading(woods.last.placements).all() and len(calibrated(woods.last)) >= 0.9 * NUM_ARRAYS
+
+
+@pytest.mark.parametrize("are_moved", [True, False])
+def test_sounds_tell_arrays_that_were_moved_one_way_in_a_spell_from_new_ties_that_share_an_offset(are_moved):
+    woods = turned_busy(2, 10).wait(10, 2)
+    some = np.setdiff1d(np.random.default_rng(2).permutation(NUM_ARRAYS)[:6], (3, 17)).tolist()
+    tied = [woods.places[array] + 120 for array in some]
+    if are_moved:
+        woods.put(some, tied)
+    woods.ties += [
+        Tie(f"a{array}", *lat_lon(place), 6.0, START_S + woods.now_s)
+        for array, place in zip(some, tied, strict=True)
+    ]
+    woods.calibrator.set_ties(woods.ties)
+    woods.sounds(woods.now_s, woods.now_s + 120, _PEAK_HZ)
+    woods.wait(120, 3).wait(HOUR_S, 300)
+    assert not are_moved or len(calibrated(woods.last)) >= 0.8 * NUM_ARRAYS
+    errors_m, majors_m = woods.volley(2).T
+    assert (errors_m < majors_m).all() and woods.last.frames[0].unconfirmed != are_moved
+    assert (majors_m < 25).all() or not are_moved

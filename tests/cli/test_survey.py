@@ -3,10 +3,13 @@
 import json
 import math
 import time
+from itertools import groupby
 
 import pytest
 from pyproj import Proj
 
+from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.calibrate.tied.plan import is_from_ties
 from tests.cluster.conftest import site  # noqa: F401
 from tests.support.cli.survey import rows, run, surveyed_world
 from tests.support.cluster.sites import eventually
@@ -26,13 +29,22 @@ def replay(world):
     return figures, rows(world / "result/locations.jsonl"), rows(world / "result/calibration.jsonl")
 
 
-def test_a_surveyed_site_locates_its_first_sounds_and_then_goes_over_to_its_own_map(tmp_path):
+def test_a_surveyed_site_locates_its_first_sounds_and_then_goes_over_to_its_own_map(tmp_path, monkeypatch):
+    run_round, are_from_ties = SiteCalibrator.run, []
+
+    def noted(calibrator, now_s):
+        if (done := run_round(calibrator, now_s)).calibration:
+            are_from_ties.append(is_from_ties(done.calibration))
+        return done
+
+    monkeypatch.setattr(SiteCalibrator, "run", noted)
     surveyed_world(tmp_path, "grove", "--duration", 150, "--seed", 2, heading_error_deg=0)
     figures, lines, _ = replay(tmp_path)
     start_s = json.loads((tmp_path / "truth/world.json").read_text())["start"]
     located = [line for line in lines if line["status"] == "located"]
     assert located[0]["published"] < start_s + 5 and all("lat" in line for line in located)
     assert list(dict.fromkeys(line["frame"] for line in located)) == ["s1"]
+    assert [each for each, _ in groupby(are_from_ties)] == [True, False]
     assert figures["misses.all"] <= 0.05 and figures["order.breaches"] == 0
 
 

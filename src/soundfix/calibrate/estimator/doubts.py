@@ -11,6 +11,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.estimator.belief import Belief
+from soundfix.calibrate.estimator.changes import from_distinct_spots
 from soundfix.calibrate.estimator.crews import nearest
 from soundfix.calibrate.estimator.gaussians import positive_part
 from soundfix.calibrate.estimator.places import are_rehung
@@ -30,6 +31,8 @@ _EARSHOT_M = 700.0  # Fixes within this distance of a shifted array may rest on 
 _COVERED_SIGMAS = 1.5  # A rival's place lies this far out, which leaves room for a fix's own error.
 _ACROSS_SHARE = 0.1  # Where both surveys are in use they bend the map, by this share of the shift.
 _TESTING_SIGHTINGS = 3
+_WITNESSES = 4  # So many arrays at other ties place a sound by themselves.
+_AT_TIE_SHARE = 0.2  # of a shift; a fit that had to reconcile two surveys would leave its arrays farther out
 _FEWEST_OFF, _OFF_SHARE = 5, 0.2  # Of a right survey's tested ties, about one in twenty is set aside.
 _ON_TIE_M = 30.0  # By chance, about one place in twenty is this near to a tie.
 _NEXT_SPOTS = 9
@@ -124,10 +127,14 @@ def _survey_shifts_m(
     """Return (n, 2): the shift that the new ties round each placement share, if no one has explained it."""
     shifts_m = np.zeros((len(belief.placements), 2))
     # A replay is given all its ties at the start.
-    retied = [(stay.earlier, stay.tie) for stay in stays if stay.earlier and (stay.tie.time or 0.0) <= now_s]
+    retied = {
+        row: (stay.earlier, stay.tie)
+        for row, stay in enumerate(stays)
+        if stay.earlier and (stay.tie.time or 0.0) <= now_s
+    }
     if len(retied) < LATER_TIES:
         return shifts_m
-    old, new = zip(*retied, strict=True)
+    old, new = zip(*retied.values(), strict=True)
     old_m, places_m = (np.column_stack([(at := project(origin, ties)).real, at.imag]) for ties in (old, new))
     near = KDTree(places_m).query(places_m, count := min(_NEIGHBOURS, len(retied)))[1]
     moves_m, scatters_m = (places_m - old_m)[near], np.hypot(sigmas_m(old), sigmas_m(new))[near]
@@ -138,10 +145,31 @@ def _survey_shifts_m(
     shifted = alike >= max(LATER_TIES, count / 2)
     shifted &= np.vecdot(common_m, common_m) > _SHIFTED_SIGMAS**2 * chance_m2
     if shifted.any():
+        rows = np.array(list(retied))
+        has_moved = np.isin(
+            rows, _borne_out(belief, rows[shifted], np.linalg.norm(common_m[shifted], axis=1).min())
+        )
+        shifted &= 2 * has_moved[near].sum(axis=1) <= shifted[near].sum(axis=1)
+    if shifted.any():
         both_m = np.vstack([places_m[shifted], (places_m - common_m)[shifted]])
         apart_m, closest = KDTree(both_m).query(belief.placements["state"][:, :2])
         shifts_m = common_m[shifted][closest % shifted.sum()] * (apart_m < _EARSHOT_M)[:, None]
     return shifts_m
+
+
+def _borne_out(belief: Belief, ties: Ints, shift_m: float) -> Ints:
+    """Return those of some shifted ties that sounds fit together with other ties. Their arrays have moved."""
+    own, counts = belief.placements, np.zeros(len(belief.placements))
+    is_at_tie = (
+        np.linalg.norm((own["state"][:, :2] - own["prior_m"][:, :2]), axis=1) < _AT_TIE_SHARE * shift_m
+    )
+    is_at_tie &= (own["tie"] != NO_ROW) & (own["until_s"] == np.inf)
+    is_shifted = np.isin(own["tie"], ties)
+    for sound in from_distinct_spots(belief.sounds, belief):
+        rows = np.setdiff1d(belief.rows_at(sound.direct["array"], sound.time_s), NO_ROW)
+        counts[rows] += (is_at_tie & ~is_shifted)[rows].sum() >= _WITNESSES
+    is_tested = (counts >= _TESTING_SIGHTINGS) & (own["tested_sigma_m"] < _AT_TIE_SHARE * shift_m)
+    return np.asarray(own["tie"][is_shifted & is_at_tie & is_tested])
 
 
 def _slips_m(belief: Belief) -> tuple[Floats, Floats]:

@@ -14,7 +14,7 @@ from soundfix.calibrate.estimator.bursts import Burst
 from soundfix.calibrate.estimator.changes import Trial
 from soundfix.calibrate.estimator.crews import hang_afresh, sighted_s, untested_reboots
 from soundfix.calibrate.estimator.laws import bearing_ratio, wrapped
-from soundfix.calibrate.estimator.silences import set_absent_aside
+from soundfix.calibrate.estimator.silences import are_lone, set_absent_aside
 from soundfix.calibrate.state.effort import Effort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
@@ -30,7 +30,14 @@ _MIRROR_VARIANCE = 0.15**2
 
 def mend(belief: Belief, fresh: Sequence[Sound], reboots: Table, effort: Effort) -> bool:
     """Try a change on each of the fresh sounds' hearers that misfits. Return whether any was made."""
-    if not fresh:
+    # The locator has told a crowd's sounds apart. The grid search may have mixed them.
+    if not (
+        fresh := [
+            each
+            for each, is_lone in zip(fresh, are_lone(fresh, belief), strict=True)
+            if is_lone or each.is_sampled
+        ]
+    ):
         return False
     arrays = np.unique(np.concatenate([sound.candidates["array"] for sound in fresh])).astype(np.int64)
     misfits, newest = _misfits(belief, arrays)
@@ -133,7 +140,7 @@ def turn_hearers(belief: Belief, sound: Sound, reboots: Table) -> float:
         & (sighted_s(own[rows]) < sound.time_s)
         & (own["until_s"][rows] == np.inf)
     )
-    if not _are_most(is_wrong[is_open], belief):
+    if not (_are_most(is_wrong[is_open], belief) and are_lone([sound], belief).all()):
         return -np.inf
     rows = rows[is_wrong & is_open]
     from_s = untested_reboots(belief, reboots[reboots["on_s"] < sound.time_s])["on_s"] - 1

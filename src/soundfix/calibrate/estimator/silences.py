@@ -4,6 +4,8 @@ The rival to its being at its place is that it is anywhere else, where it hears 
 """
 
 import math
+from collections.abc import Sequence
+from itertools import compress
 
 import numpy as np
 from scipy.spatial.distance import cdist
@@ -66,7 +68,7 @@ def are_doubted(belief: Belief, boots: Ints) -> Mask:
 def _log_ratios(belief: Belief, own: Table, since_s: Floats) -> Floats:
     """Return (sounds, placements): what each sound after these times says for the rival, oldest first."""
     options, arrays = belief.options.faults, own["array"]
-    sounds = from_distinct_spots(_lone_sounds(belief), belief)
+    sounds = from_distinct_spots(list(compress(belief.sounds, are_lone(belief.sounds, belief))), belief)
     places_m = np.reshape([each.state[:3] for each in sounds], (-1, 1, 3))
     direct = [each.direct for each in sounds]
     ranges_m = np.linalg.norm(own["state"][:, :3] - places_m, axis=2)
@@ -82,16 +84,16 @@ def _log_ratios(belief: Belief, own: Table, since_s: Floats) -> Floats:
     return np.asarray(np.log(ratios) * (is_test & (np.c_[[each.time_s for each in sounds]] > since_s)))
 
 
-def _lone_sounds(belief: Belief) -> list[Sound]:
-    """Where sounds overlap, a report that misfits one is another's, and detectors are often deaf."""
-    states = np.reshape([each.state for each in belief.sounds], (-1, TERMS))
-    are_near = np.abs(states[:, ORIGIN, None] - states[:, ORIGIN]) < belief.options.crowds.span_s
-    are_near &= cdist(states[:, :2], states[:, :2]) > belief.options.patch.spot_m
-    return [
-        each
-        for each, near in zip(belief.sounds, are_near, strict=True)
-        if not (each.is_sampled or near.any())
-    ]
+def are_lone(sounds: Sequence[Sound], belief: Belief) -> Mask:
+    """Return the sounds with none from another spot near them in time and place, and so in no crowd.
+
+    Where sounds overlap, a report that misfits one is another's, and detectors are often deaf.
+    """
+    own, others = (np.reshape([each.state for each in some], (-1, TERMS)) for some in (sounds, belief.sounds))
+    apart_m, options = cdist(own[:, :2], others[:, :2]), belief.options
+    are_near = np.abs(own[:, ORIGIN, None] - others[:, ORIGIN]) < options.crowds.span_s
+    are_near &= (apart_m > options.patch.spot_m) & (apart_m < 2 * options.search.radius_m)
+    return np.asarray(~are_near.any(axis=1) & ~np.array([each.is_sampled for each in sounds], bool))
 
 
 def _marks(arrays: Ints, groups: list[Ints]) -> Mask:
