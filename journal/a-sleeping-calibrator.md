@@ -37,7 +37,7 @@ The misses beside a shifted district all come before it is noticed. In two later
 Earlier builds of the screen gave these times. A reboot was mended in 4 to 18 s, a move of 150 m was noticed in 12 to 96 s, a turn in 14 to 59 s,
 a step of 80 ms in 10 to 69 s, and a bulge of 150 arrays in 16 s. One move was scored as never noticed, which was not traced. Moves of 40 m took 17 to 122 s.
 A later move took 160 s. The wait grows as an array's sounds get fewer: a move of 150 m took 19, 83, 75 and 99 s at 0.7, 0.2, 0.15 and 0.09 direct reports a second, and over 200 s in another run at 0.1.
-That breaks the promise of two minutes, and is an expected failure in `test_resting.py`.
+That broke the promise of two minutes. [Slow runs of misses are now audited sooner](earning-calibrated.md#a-resting-map), and one case is still an expected failure in `test_resting.py`.
 While a district's fault is being mended, a report costs 60 to 320 µs.
 
 The clocks' errors were 2.9 ms at the median and 8.1 ms at the 95th percentile, against 3.2 and 10.1 ms in 0.7.0. Without solves that percentile grew from 6.8 to 9.1 ms in 17 minutes, while 0.7.0 ended at 6.3 ms.

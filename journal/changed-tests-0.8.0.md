@@ -29,9 +29,9 @@ These verdicts come from reading each change. The last six rows are a second rea
 | `test_steps_in_long_backlogs`; `test_false_names` | Two tests also switch off a new search, so that the checker still comes first. Two open bugs lost their marks. | They are as strict, or stricter. |
 | `test_client`, a cut feed; `test_feed_stream`, waiting lines | The cut still comes after one event. The wait has one more condition. | They are as strict. |
 | `test_checker_in_crowds`, `test_seat_stop`, `test_priorities`, `test_plain_uploads`, `test_lean_path`, `test_certificates`, `test_other_machines`, `test_layers` | Only names, stubs and set-up changed, and two layers were added. | They are as strict. |
-| `test_busy_spells`, its first test | One corner array may be out of use, and the map from sounds may come later. | It is weaker. Its strict case is now an open bug. |
-| `test_busy_spells`, after a spell | It no longer asserts that the shot before the spell is still kept. | It is weaker. That assertion would now fail. |
-| `cli/test_survey` | It expects one frame, where it expected two. | It is weaker, since it no longer shows the takeover. |
+| `test_busy_spells`, its first test | One corner array may be out of use, and the map from sounds may come later. | It was weaker. All 36 arrays are [asked for again](one-frame.md#what-a-spell-still-broke) at 90 s, and the map from sounds is still asked for only then. |
+| `test_busy_spells`, after a spell | It no longer asserts that the shot before the spell is still kept. | It was weaker. That assertion is back. |
+| `cli/test_survey` | It expects one frame, where it expected two. | It was weaker. It now checks the takeover by the epochs. |
 | `test_seams` | | It is as strict. |
 | Open bugs that lost their marks; expected names of frames | | They are as strict. |
 | A test that forces `is_busy` | | It is as strict. |

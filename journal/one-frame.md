@@ -46,3 +46,20 @@ of a spell's first 20 s's sounds that get no line within a minute.
 - The physics of a report is in `model/measurement.py` alone, but each solver has its own law of errors.
 - With no altitudes, a district's level moved by 40 m on the way back, in one frame.
 - A replay lists every array, while a node waits for an untied one's second report.
+
+## What a spell still broke
+
+These are of the test woods: 36 arrays, with 1.6 sounds a second after three quiet hours. Each cause was found while tracing the one before.
+
+| Symptom | Cause | Change | Effect |
+|---|---|---|---|
+| A corner array was out of use for a minute or more. | Resection ignored its tie. | An array is first sought at its known place, with that as a prior. It keeps the tie until it is shown, and a vaguer review does not replace the place. | On six seeds every array was in use by 60 s, where one seed had lacked a corner after 130 s. Two of 27 further seeds still lacked one array at 120 s. |
+| The estimator set up to eleven right arrays aside in a spell's first 20 s, and took seven for turned in its last seconds. | Until a crowd is recognised, the grid search mixes overlapping sounds. Reports that misfit those counted against their arrays. | Only a lone sound, or one that the locator has told apart, is evidence of a change. | None on the three seeds that showed it. |
+| The first solved map was sometimes turned by half a circle. | The ties' rows leave the scale free, and directions show none, so step 1 shrank the map. In step 2 no report holds the poses, so the ties moved them. | Step 1 holds the ties' similarity, and step 2 has no ties. | Step 2 had scaled the map by -0.95 to 3.7 on 15 seeds. With step 1 mended that was 1.2 to 1.6, and with both 0.99 to 1.00. |
+| Two seeds of 12 renamed the frame, and `z` jumped by 50 to 95 m. | The two steps' level is arbitrary, and a frame kept its name only within 50 m of the old level. | Their epochs are raised to the level that the frame had. | Both keep the name, and the level within 2 m. |
+| Arrays that were moved one way and tied again left ellipses of 200 m. | New ties that share a shift were doubted until the operator explained them. | The doubt ends when sounds fit those arrays at their new ties together with four at old ones. | The ellipses are 12 to 25 m. A new survey with an offset is still covered. |
+| The shots from before a spell were forgotten. | A patch kept its newest 60 sounds. | Up to 15 places go first to sounds that no other followed within ten minutes. | The shot is kept. |
+
+To let the estimator keep the map until the two steps had every array, for up to 30 s, also ended the gaps. But the two steps then took over after 60 s or more in most seeds, where they take 30 to 50 s. It is in `not-shipped/waiting-for-the-last-arrays.patch`.
+
+A third of the arrays moved one way during the two steps' own time still renames the frame, and widens ellipses to 150 m for about 20 s.

@@ -140,3 +140,6 @@ to be off their ties. They now vote again. None of eight seeds links blind, and 
 A quiet day of 800 arrays spent 21 of its 88 s on rival layouts. They mostly agree on a burst's hearers, so each search is now made once, which leaves 10 s. The rest is flat:
 clocks take 12 s, joint fits 15, the site's chores and second looks 18, and nothing else over 6. The whole day gained little: side by side, it took 76 s at 02bb380f and 74 s now. We did not trace where the
 rest of the gain went. The target of 60 s is still missed.
+
+A later round took the same day of another seed from 123 to 109 CPU seconds, side by side on a loaded machine, with the same misses and ghosts. It tries a crew's orders only where a burst misfits or most hearers have rebooted,
+and has faster grids and covariances. The changes were not timed apart. At that ratio the day above takes about 65 s. What is left is flat: no line but the locator's takes 4%.

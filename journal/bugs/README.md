@@ -21,11 +21,10 @@ has the limits of the design, of which some are here too because they have such 
 | At peak, about one first line in 29,000 is made of one report each from three simultaneous shots, and as few mix two. They are retracted or corrected within seconds. | `locate/test_rivals.py::test_one_report_each_of_three_shots_never_makes_a_line`<br>`locate/test_close_shots.py::test_both_shots_of_a_pair_stand`<br>`site/test_any_order_rare_worlds.py::test_no_line_is_made_of_two_shots_while_clocks_are_rough_after_a_reboot` |
 | If a run of a survey's names has slipped a row, the first one to three shots there may be hundreds of metres out until they are [located again](../../docs/internals/map-from-ties.md#faults). Those lines say `unconfirmed`. A slip by two rows can pass for one, and along a single line of arrays no slip is mended this way. There, shots can miss until sounds have refuted two ties at the slip's end. Rightly tied arrays beyond the run [may be set aside](right-neighbours-set-aside.md) until a shot falls among them or the file is corrected. | `calibrate/test_slips.py::test_the_first_sounds_are_not_put_where_slipped_rows_happen_to_fit_them`<br>`calibrate/test_tie_matching.py::test_right_arrays_beyond_a_slipped_run_stay_in_use`<br>`calibrate/test_tie_matching.py::test_no_array_stays_in_use_at_a_slipped_tie_along_a_line` |
 | If a group of adjoining ties shares an offset, shots can miss until three to seven have been heard across its border. An offset of 35 m left up to 3 misses in 12 shots on 36 arrays. Offsets of 70 to 98 m left 8 to 27 misses on sites of 216 to 240 arrays. | `calibrate/test_seams.py::test_ellipses_cover_a_slight_shared_offset_from_the_first_shots` |
-| If arrays change spots with no new ties, the first lines among them may be hundreds of metres out. If they rebooted and took each other's spots, about four shots put them back. Those on new spots return one by one, and a third may stay in use at wrong places for the first four shots. They say `unconfirmed`. Ellipses there are up to 520 m until each has fitted about seven sounds, and a second or third shot can still miss by up to 280 m. After twelve arrays swapped spots before a busy spell, one stayed `calibrated` a kilometre out. | `calibrate/test_tied_mending.py::test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again`<br>`calibrate/test_swaps_after_spells.py::test_no_swapped_array_is_calibrated_at_its_old_spot_after_five_hours` |
+| If arrays change spots with no new ties, the first lines among them may be hundreds of metres out. If they rebooted and took each other's spots, about four shots put them back. Those on new spots return one by one, and a third may stay in use at wrong places for the first four shots. They say `unconfirmed`. Ellipses there are up to 520 m until each has fitted about seven sounds, and a second or third shot can still miss by up to 280 m. Such an array [stays `calibrated`](../earning-calibrated.md) until shots speak against it, which takes one to six if it rebooted, and can take over twelve if it did not. | `calibrate/test_tied_mending.py::test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again` |
 | On a map from ties, if the radio's delay grows by over a second a kilometre, the site's first shot or two may be up to 200 m out, and up to 55 m outside their ellipses. Most are corrected within seconds, or after later shots. | None |
 | On a new quiet site in strong wind, up to 3% of ellipses miss, most by a few metres. | None |
-| A tie that puts a corner array 100 m too far out may never be set aside. That array stays `unconfirmed`. | `calibrate/test_tied_mending.py::test_a_tie_that_puts_a_corner_array_too_far_out_is_set_aside` |
-| A broken array that reports noise several times a second, always from the same few bearings, [can be given a place](noise-is-placed.md) and called `calibrated`. | `calibrate/test_broken_arrays.py::test_an_array_that_reports_only_noise_is_never_calibrated` |
+| A tie that puts a corner array 100 m too far out may never be set aside. That array stays `unconfirmed`, and inside its ellipse. | `calibrate/test_tied_mending.py::test_a_tie_that_puts_a_corner_array_too_far_out_is_set_aside` |
 | While a token's limit is being narrowed, a few reports may be stored although they were answered as refused. | None |
 | A site that is [laid out again elsewhere](site-laid-out-alike-elsewhere.md), with the same layout and headings and no new ties, has its shots put at the old place. | `site/test_tied_site_carried_off.py::test_no_shot_is_put_at_the_old_site_of_one_that_is_laid_out_alike_elsewhere`<br>`calibrate/test_unseen_moves.py::test_a_site_that_is_laid_out_again_elsewhere_in_the_same_pattern_does_not_vouch_for_its_old_frame` |
 | A map from ties needs about five shots to show that its ties lack their minus sign. A site with only two ties never shows it. | `calibrate/test_handedness.py::test_ties_without_their_signs_give_no_latitude_after_the_first_shot`<br>`site/test_unchecked_ties.py::test_two_ties_without_their_signs_misplace_no_sound` |
@@ -119,15 +118,15 @@ has the limits of the design, of which some are here too because they have such 
 | Vague or close ties leave Fernmoor's median ellipse at 15 to 18 m. | `calibrate/test_limits.py::test_eight_honest_ties_add_under_15_m_to_the_usual_ellipse` |
 | A ridge that no sound crosses, a thin strip, or a step of 0.2 s in one district can leave two maps. A cold start in birdsong can leave the rim unplaced for minutes. | `calibrate/test_checker.py::test_a_ridge_that_no_sound_crosses_is_no_crack`<br>`calibrate/test_limits.py::test_two_lobes_on_a_strip_are_mapped_to_five_metres`<br>`calibrate/test_founding.py::test_nine_arrays_in_ten_are_calibrated_in_birdsong_within_five_minutes_and_stay_so` |
 | One rebooted array in twelve takes longer to return than the 20 s that is promised, and one in three among busy camps. A growing district on a full machine can take a minute or more. | `calibrate/test_slow_returns.py::test_every_array_of_a_rebooted_district_has_its_clock_within_20_s` |
-| A [map of 1,200 arrays or more](../../docs/internals/calibration.md#large-maps) rests between turns, and notices a move in up to two minutes at peak, or over three on quiet ground. Its heights are 10 to 17 m out, and a province's 20 to 45 m. | `calibrate/test_resting.py::test_a_move_on_ground_that_has_a_sound_every_ten_seconds_is_noticed_within_two_minutes` |
+| A [map of 1,200 arrays or more](../../docs/internals/calibration.md#large-maps) rests between turns, and notices a move in up to two minutes at peak, or about two and a half where a sound comes every ten seconds. Its heights are 10 to 17 m out, and a province's 20 to 45 m. | `calibrate/test_resting.py::test_a_move_on_ground_that_has_a_sound_every_ten_seconds_is_noticed_within_two_minutes` |
 | Arrays that have no part yet, as in a province's first two minutes, get no `delayed` lines. | None |
-| A quiet site that [turns busy](../one-frame.md) locates many sounds late for its first 10 to 30 s, and for up to 50 s on a slow radio. On 800 arrays, about 3% of the first 20 s's sounds get no line within a minute. On a small site, a corner array is then out of use for a minute or more in about one world of three. | `calibrate/test_busy_spells.py::test_a_site_that_turns_busy_keeps_its_corner_arrays_in_use` |
+| A quiet site that [turns busy](../one-frame.md) locates many sounds late for its first 10 to 30 s, and for up to 50 s on a slow radio. On 800 arrays, about 3% of the first 20 s's sounds get no line within a minute. Two to four arrays of 36 are out of use for 10 to 30 s when the map from sounds takes over, and in about one world of ten one is out for over a minute. | None |
 | A new site with fixes that starts in birdsong waits 20 to 40 s for its map, and up to ten minutes if it has over 1,000 arrays. One that is half at peak waits about 20 s. | None |
 | A new site's very first shot has an ellipse of 80 to 120 m, since a radio's delay may grow across the site. After a crew's round, ellipses there are about 55 m until sounds, a tie or a test sound settle it. | None |
 | On a young map from ties, 90 to 97% of shots are located within 2 s of their third report. Some rounds of a volley take up to 4 s, and a few 13 to 26 s. | None |
 | Saws teach a map from ties nothing, so a site that has heard only saws has no headings. In a site that is cut into districts, a shot that arrays of two districts heard gets no joint solution. | None |
 | A site of 1,200 arrays or more first tries to link them only after 200 s if there is a chorus, or if no sound links over 3% of them. While its [draft from fixes](../drafts.md) is in force, 0.2 to 0.3% of events are ghosts and about 0.5% twins, and locating takes twice the CPU time. | None |
-| `z` can shift by tens of metres when a busy spell begins or ends, and a spell now and then still renames the frame. Arrays that are moved and tied again during a spell leave ellipses of about 220 m. | None |
+| `z` can shift by tens of metres when a busy spell ends. If a third of the arrays are moved one way and tied again during a spell, the frame is renamed, and ellipses are 150 m for about 20 s. | None |
 
 ### Waits
 
@@ -176,7 +175,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 
 - [On five replicas, a disk from a moment with three voters could be elected by one other](a-disk-that-counts-three-voters.md)
 - [A restore that never went into service rolled the site back later](abandoned-restore-rolls-site-back.md)
-- [An array that reports only noise gets a place](noise-is-placed.md)
+- [An array that reports only noise got a place](noise-is-placed.md)
 - [After a kind was added to a table, new ties sent that kind's history](added-kind-sends-history.md)
 - [Ages were lost on reports that were stored after a live one](ages-behind-a-live-report.md)
 - [A second shot's alert had the opening's revision](alert-revision-repeats.md)
