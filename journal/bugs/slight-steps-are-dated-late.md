@@ -21,3 +21,9 @@ In 46 later runs of the slight step, site time was never out. But in three, abou
 That is an expected failure in `test_dating.py`. One lead is that the radio's usual delay follows the stepped clocks, by up to 30 ms, and so draws the receipts' verdict toward the middle.
 
 Neither cause is mended. The second test switches off both searches that find such a step sooner.
+
+## Why clocks that did not step are listed
+
+Three of the test's five cases were traced, and all go the same way. The checker parts the site into two groups, and withdraws the clocks of one. Here that is about 17 arrays that had not stepped.
+They are retimed against the stepped ones, which records the opposite step for each. `Resync` later finds by the receipts which group stepped, and moves them back, which records a second step.
+The clocks end right. To drop both records was not tried, since the backfill reads reports again by them. The cure would be to ask the receipts before choosing the group.
