@@ -90,3 +90,52 @@ A live site of 24,000 arrays did, with a dump of each core's stack after a secon
 | After a change of ground, a peal of thunder read 80 s of the feed again: 0.6 to 1.1 s. | The past of newly read arrays is not needed for that. |
 
 In the same live run afterwards, no holder lost its seat, and the longest step after the peak took 0.3 s of CPU time. That peal was false: the world has no thunder, and 66 of 61,000 lines were marked.
+
+## A second look, at a live site
+
+The changes above took the province's cores only from 125 to 114 µs a report, so these began from a live profile. The site was `province` with 16,000 arrays (31) on three nodes, at 13,300 reports a second.
+Its cores took 98 µs a report, and the backfill 9.5. The aim was 75 and 10 on the province, where the backfill took 20.
+
+| µs for each report read, live | Holder | Standby |
+|---|---|---|
+| The locator's kernels | 40 | 10.5 |
+| Lines | 20 | 6 |
+| Chores | 5 | 2 |
+| The rest | 4 | 1 |
+
+| Change | Gain by itself |
+|---|---|
+| A heavy part's refinements wait up to 1 s, and only the newest is published | 28% fewer lines from a tape; live, 2.37 lines an event for 3.19. With the next row, the holder's replay fell from 62.6 to 59.3 µs. |
+| The kernel fetches a report's clock and span ahead | Not timed alone |
+| A core passes over an epoch that has no news for its own arrays, for up to 40 s | 17 of a recorded run's 24 epochs, at 2 to 18 ms a check. Epochs had been 8 to 12% of the province's cores. |
+| A busy part compares a settled event with its own view before it has the archive searched for copies | 7 searches in 90 s of a tape, for 136. They had been 56 to 65% of the province's backfill, and found nothing here. |
+| The backfill's process collects garbage less often | The collector had taken 76 ms of a look of 0.8 s. |
+
+**The sum was not measured live:** the machine was never quiet enough. By these rows the cores' aim is not met.
+
+**Refinements.** The patch above changed when the locator revises, and so what it finds. This leaves the locator alone, but for a flag on a fix that only adds reports. First and final lines are the same, and corrections never wait.
+Waits of 0.3, 0.5, 0.75, 1 and 1.5 s would leave 2.81, 2.58, 2.39, 2.29 and 2.19 of 3.14 lines an event. Judging refinements in Python cost 1.3 µs a report, which was most of the gain.
+Two live runs before it had 0.26% of misses, 0.24 to 0.26% of ghosts and 0.35 to 0.38% of twins. One with it, which also lost its leader, had 0.36, 0.29 and 0.41%. Recall was 99.9% in all.
+A holder that dies leaves its waiting refinements to the standby's locator.
+
+**Copies.** Four `fernmoor` runs with stepped clocks (17 and 18) keep all of their 116 merges. Comparing only with the event beside it lost five, and only with its incident's recent events, one.
+
+| Wrong guess | What was found |
+|---|---|
+| A step's fixed cost is large. | Merging two steps saves 2%, and four 5%. The cost follows the reports. |
+| A few functions make a line dear. | There are 130, and none takes over 2.4 µs. Lines from tables would have to replace them all, and are still not built. |
+| The kernel fetches too much ahead. | Fetching less gained nothing. |
+| Long steps make the slowest 1% of sounds late. | The slowest 1% of steps take 20 ms, where those sounds take 430 to 500. The rest is the wait for evidence, and the hops. |
+
+## New cores that were silent on a large site
+
+With 130,000 arrays, a core that took a part over, or a new standby, was silent for 3.5 to 6.9 s. Its part was then late for 51 s.
+Such a core read each of 41 half seconds of the feed by itself, and the index of those seconds was larger than its cache. That cause is inferred from an archive of 16,000 arrays, read with an eighth of the cache.
+
+| CPU seconds there, which are about an eighth of the large site's | Before | With one pass, no sorting and four times the cache |
+|---|---|---|
+| The events around the first sound | 0.37 | 0.11 |
+| The same, in small steps | 0.44 | 0.16 |
+| The incidents of the last two minutes | 0.68 | 0.24 |
+
+So about 0.9 s should remain in the first step. In the same run a part was handed back to a node that lagged, and taken away again. No part now moves to such a node.

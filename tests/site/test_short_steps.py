@@ -7,6 +7,7 @@ import pytest
 
 from soundfix.simulator.truth import make_world
 from soundfix.site.bursts.search import Burst, Role
+from soundfix.site.feed.published import Published
 from soundfix.site.health.deafness import Deafness
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.leader import Leader
@@ -87,6 +88,17 @@ def test_a_new_standby_reads_no_events_until_it_has_been_told_whose_lines_it_fol
     run.stand_by(0)
     run.until(23)
     assert run.standbys[0]._tracks.recent and not counts
+
+
+def test_a_new_core_reads_the_events_around_a_sound_in_one_pass(world, monkeypatch):
+    """A large site's index for those seconds outgrows its cache, so each further read would unpack it all."""
+    run = begun(world)
+    run.until(40)
+    monkeypatch.setattr(Published, "_recall_incidents", lambda *_: iter(()))
+    view, time_s = Published(run.history), world.header.start + 20
+    counts = counting(run, monkeypatch, "events_between", lambda _: 1)
+    view.recall(time_s)
+    assert len(view.between(time_s - 5, time_s + 5)) > 100 and counts.total() == 1
 
 
 def test_the_chores_of_a_round_agree_on_the_arrays_though_new_ones_come_at_every_step(monkeypatch):
