@@ -11,7 +11,7 @@ from aetcd import rpc
 
 from soundfix.cluster.files.origin import Origin, Untried, declare_origin
 from soundfix.cluster.files.settings import LogSettings
-from soundfix.cluster.quorum import voter
+from soundfix.cluster.quorum import etcd_wal, voter
 from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.membership import Majority
 from tests.support.cluster.logs import assert_kept, until_waiting, write
@@ -320,3 +320,15 @@ def test_a_power_cut_after_any_step_of_taking_or_returning_a_vote_loses_nothing_
         await assert_kept(cluster, acknowledged)
 
     check(test, **SOON)
+
+
+@pytest.mark.parametrize(("member", "is_changing"), [(3, False), (2, True)])
+def test_a_second_removal_of_one_member_leaves_the_members_known(monkeypatch, member, is_changing):
+    """Both survivors remove a silent replica, and the power may fail before the later one is committed."""
+
+    def removal(member):
+        return {etcd_wal._ENTRY_TYPE: 1, etcd_wal._ENTRY_DATA: bytes([0x10, 1, 0x18, member])}
+
+    monkeypatch.setattr(etcd_wal, "_last_entries", lambda _: ({5: removal(3), 6: removal(member)}, 5))
+    found = etcd_wal.members_after(None, 4, {1, 2, 3}, {1: "a", 2: "b", 3: "c"})
+    assert found == (["a", "b"], ["a", "b"], {3}, [], is_changing)

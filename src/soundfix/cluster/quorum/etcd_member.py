@@ -221,15 +221,16 @@ class EtcdMember:
             return Stored()
         with contextlib.suppress(*_UNREADABLE):
             index, voter_ids, urls = read_voters(self._database)
-            later = read_requests(self._wal_dir, index)
-            requests = [request for request, _ in later]
+            requests = [request for request, _ in read_requests(self._wal_dir, index)]
             revision = 0 if self.running else read_database(self._database, sys.maxsize)[1]
             if revision and (num_puts := sum(PUT in kinds_of(each) for each in requests if each)):
                 # The origin comes before any put, and may not have reached the database either.
                 revision = max(revision, ORIGIN_REVISION) + num_puts
-            members, voters, removed, coming = members_after(self._wal_dir, index, voter_ids, urls)
+            members, voters, removed, coming, is_changing = members_after(
+                self._wal_dir, index, voter_ids, urls
+            )
             num_removed = len(removed | read_removed(self._database))
-            is_changing, version = (None, False) in later, read_version(self._database)
+            version = read_version(self._database)
             known, places = None if is_changing else members, (*members, *coming)
             return Stored(end, known, revision, version, tuple(voters), num_removed, places)
         return Stored(end)

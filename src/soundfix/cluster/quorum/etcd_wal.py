@@ -81,28 +81,33 @@ def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
 
 def members_after(
     wal_dir: Path, index: int, voters: set[int], urls: dict[int, str]
-) -> tuple[list[str], list[str], set[int], list[str]]:
+) -> tuple[list[str], list[str], set[int], list[str], bool]:
     """Applies each committed change past an index.
 
-    Returns the addresses of all members and of the voters, the ids that those changes removed, and the
-    addresses that changes add which are not known to be committed.
+    Returns the addresses of all members and of the voters, the ids that those changes removed, the addresses
+    that changes add which are not known to be committed, and whether any such change could alter the members.
     """
     entries, commit = _last_entries(wal_dir)
     # An id is never used again, so the order of the changes does not matter.
     named = collections.defaultdict[int, set[int]](set)
     coming: list[str] = []
+    pending = set[tuple[int, int]]()
     for each, entry in entries.items():
         if index < each and entry.get(_ENTRY_TYPE):
             change = fields_of(entry[_ENTRY_DATA])
             added = json.loads(change.get(_CHANGE_CONTEXT) or "{}").get("peerURLs") or []
             if each > commit:
                 coming += added
+                pending.add((change[_CHANGE_TYPE], change[_CHANGE_MEMBER]))
             else:
                 named[change[_CHANGE_TYPE]].add(change[_CHANGE_MEMBER])
                 urls = urls | {change[_CHANGE_MEMBER]: added[0]} if added else urls
     members = {each: url for each, url in urls.items() if each not in named[_REMOVE_MEMBER]}
     voting = members.keys() & (voters | named[_ADD_VOTER])
-    return sorted(members.values()), sorted(members[each] for each in voting), named[_REMOVE_MEMBER], coming
+    # Several nodes may ask for one removal, and all but the first then do nothing.
+    is_changing = any(kind != _REMOVE_MEMBER or member in members for kind, member in pending)
+    voter_urls = sorted(members[each] for each in voting)
+    return sorted(members.values()), voter_urls, named[_REMOVE_MEMBER], coming, is_changing
 
 
 def read_puts(wal_dir: Path, end: int) -> dict[int, bytes]:
