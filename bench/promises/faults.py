@@ -47,7 +47,14 @@ _DISK_ACTIONS = {
 _MINORITIES = ("alone", "cut", "mute", "deaf")
 # The node itself starts these again.
 _CHILDREN_KILLED = ("kill-etcd", "kill-core", "kill-helpers", "kill-calibration")
-_LEAVE_THE_LOG = ("kill-core", "pause-core", "starve-core", "kill-helpers", "kill-calibration")
+_LEAVE_THE_LOG = (
+    "pause-core",
+    "pause-helpers",
+    "starve-core",
+    "kill-core",
+    "kill-helpers",
+    "kill-calibration",
+)
 # These last until another fault ends them, as `start` ends `down`.
 _LASTING = {
     "down": "kill",
@@ -62,6 +69,7 @@ _UNDONE_BY = {
     "pause-node": ("pause_node", "resume", DOWN_S),
     "pause-etcd": ("pause_etcd", "resume", DOWN_S),
     "pause-core": ("pause_core", "resume", DOWN_S),
+    "pause-helpers": ("pause_helpers", "resume", DOWN_S),
     "cut": ("cut", "heal", DOWN_S),
     "mute": ("mute", "heal", DOWN_S),
     "deaf": ("deafen", "heal", DOWN_S),
@@ -127,6 +135,9 @@ class Machine:
     def pause_core(self) -> None:
         self._signal_children("core_process", signal.SIGSTOP)
 
+    def pause_helpers(self) -> None:
+        self._signal_children("spawn_main", signal.SIGSTOP)
+
     def run_core_briefly(self) -> None:
         cores = self._children("core_process")
         self.resume()
@@ -142,7 +153,7 @@ class Machine:
         self._signal_children("core_process", signal.SIGKILL)
 
     def kill_helpers(self) -> None:
-        """The processes that search history, backfill, and solve for the calibrator."""
+        """The processes that write, seal and read history, backfill, and solve for the calibrator."""
         self._signal_children("spawn_main", signal.SIGKILL)
 
     def kill_calibration(self) -> None:

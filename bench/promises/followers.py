@@ -28,6 +28,7 @@ NOT_YET = 2**62
 _KEEPALIVE_S, _SILENCE_S = 0.2, 0.6
 _RETRY_S = 0.2
 _HOME_EVERY_S = 3.0
+_VISIT_S = 5.0  # of a client that is then away
 _PROBE_S = 2
 _pack_delivery = struct.Struct("qqd").pack
 
@@ -84,7 +85,7 @@ class Following:
     async def run(self, last_cursor: Synchronized, folder: Path) -> None:
         """Follow to the last cursor, or until that is made 0, and then write the record."""
         async with open_session() as session:
-            following = asyncio.create_task(self._follow(session))
+            following = asyncio.create_task(self._follow(session, last_cursor))
             while self._cursor < last_cursor.value and not following.done():
                 await asyncio.sleep(_RETRY_S)
             following.cancel()
@@ -93,7 +94,7 @@ class Following:
         path = folder / f"clients/{self._follower.number}.msgpack"
         path.write_bytes(msgspec.msgpack.encode(self._follower))
 
-    async def _follow(self, session: aiohttp.ClientSession) -> None:
+    async def _follow(self, session: aiohttp.ClientSession, last_cursor: Synchronized) -> None:
         follower, node, num_refusals = self._follower, self._follower.home, 0
         while True:
             stream = Stream(node, time.time())
@@ -107,6 +108,9 @@ class Following:
             finally:
                 homecoming.cancel()
                 stream.ended_s = time.time()
+            back_s = stream.ended_s + follower.away_s * bool(stream.opened_s)
+            while time.time() < back_s and last_cursor.value == NOT_YET:
+                await asyncio.sleep(_RETRY_S)
             num_refusals = 0 if stream.opened_s else num_refusals + 1
             if stream.opened_s and stream.opened_s < stream.asked_s + _SILENCE_S:
                 self._opening_s = _SILENCE_S
@@ -147,7 +151,7 @@ class Following:
                     has_regions = True
                     stream.regions_first = blocks[0].startswith(b"event: region") or not had_lines
                 self._take(blocks)
-                if leave():
+                if leave() or (follower.away_s and time.time() > stream.opened_s + _VISIT_S):
                     return
 
     def _take(self, blocks: list[bytes]) -> None:

@@ -24,6 +24,7 @@ _AVOID_S = 1.0
 _MAX_OPEN_BATCHES = 64
 _MAX_BATCH_LINES = 1000
 _REPEAT_EVERY = 20  # batches; such a one goes to two nodes at once, as if an answer had been lost
+_LATE_REPEAT_EVERY = 200  # batches; one from half the run ago then goes again, which only the archive knows
 
 
 class Batch(NamedTuple):
@@ -52,7 +53,7 @@ class Gateway:
     async def play(self) -> None:
         """Return once every report is acknowledged, and every attempt has ended."""
         lines, first = due_lines(self._folder / "world"), 0
-        coming = next(lines, None)
+        coming, old = next(lines, None), []
         async with self._tasks:
             for number in itertools.count():
                 if coming is None:
@@ -66,6 +67,10 @@ class Gateway:
                     batch.lines.append(coming[1])
                 first += len(batch.lines)
                 self._tasks.create_task(self._deliver(batch, number))
+                if number % _LATE_REPEAT_EVERY == 0:
+                    old.append(batch)
+                    node = self._site.after(self._site.names[0], len(old))
+                    self._tasks.create_task(self._attempt(old[len(old) // 2], node, asyncio.Event()))
 
     async def _deliver(self, batch: Batch, number: int) -> None:
         names, acknowledged = self._site.names, asyncio.Event()

@@ -37,6 +37,7 @@ USUAL_FAULTS = (
 )
 # These settings cut 1,000 arrays at their peak into at least six parts and six districts.
 _SMALL = "[parts]\nload_hz = 150\nsettle_s = 20\n[calibration]\ndistrict_arrays = 160\n"
+_OVERLAP_AFTER_S = 4.0  # Faults that are joined by commas begin so far apart.
 _START_TIMEOUT_S = 600.0  # a first start compiles
 
 
@@ -47,6 +48,7 @@ def site_running(
     broken: str | None = None,
     small: bool = False,
     take_vote_after_s: float | None = None,
+    as_large: bool = False,
 ) -> Iterator[tuple[Site, dict[str, Machine]]]:
     folder.mkdir(parents=True, exist_ok=True)
     options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={ports_for_a_site()[0]}"]
@@ -63,9 +65,9 @@ def site_running(
         site = Site.load(folder)
         for node in json.loads((folder / "cluster.json").read_text())["nodes"]:
             command = node["command"]
-            if broken:
-                arguments = command[command.index("node") :]
-                command = [sys.executable, "-m", "bench.promises.broken", broken, *arguments]
+            if broken or as_large:
+                wrapper = ["bench.promises.broken", broken] if broken else ["bench.promises.as_large"]
+                command = [sys.executable, "-m", *wrapper, *command[command.index("node") :]]
             machines[node["name"]] = Machine(site, node["name"], command)
             machines[node["name"]].adopt(node["pid"])
         settings = folder / "soundfix.toml"
@@ -74,7 +76,7 @@ def site_running(
             settings.write_text(settings.read_text().replace("[log]\n", setting, 1))
         if small:
             settings.write_text(settings.read_text().replace("[calibration]\n", _SMALL, 1))
-        if broken or small or take_vote_after_s:
+        if broken or small or take_vote_after_s or as_large:
             cause("kill:all", site, machines, None)
         yield site, machines
     finally:
@@ -90,17 +92,20 @@ def record_locally(
 ) -> None:
     """`plan` has each fault, after its time from the world's start. `running` starts the site."""
     with running as (site, machines):
-        for _, fault in plan:
+        for fault in (each for _, faults in plan for each in faults.split(",")):
             if not can_cause(fault, site, machines[site.names[0]]):
                 sys.exit(f"the fault `{fault}` needs --apart or --round-trip")
         start_s, stopping = load.write_world(folder), threading.Event()
 
-        def cause_faults() -> None:
-            for at_s, fault in plan:
-                if not stopping.wait(start_s + at_s - time.time()):
-                    cause(fault, site, machines, folder)
+        def cause_at(at_s: float, fault: str) -> None:
+            if not stopping.wait(start_s + at_s - time.time()):
+                cause(fault, site, machines, folder)
 
-        with ThreadPoolExecutor(1) as pool:
+        def cause_faults() -> None:
+            for at_s, faults in plan:
+                list(pool.map(cause_at, itertools.count(at_s, _OVERLAP_AFTER_S), faults.split(",")))
+
+        with ThreadPoolExecutor() as pool:
             driver = pool.submit(cause_faults)
             try:
                 record_run(site, folder, load, start_s)
@@ -124,7 +129,10 @@ def main() -> None:
     either.add_argument("--small", action="store_true", help="have small parts and districts")
     either.add_argument("--round-trip", type=float, help="seconds between any two nodes, after `far:all`")
     parser.add_argument("--far", action="store_true", help="have that round trip from the start")
+    parser.add_argument("--as-large", action="store_true", help="take the paths of the largest sites")
     args = parser.parse_args()
+    if args.as_large and (args.broken or args.apart or args.round_trip):
+        parser.error("--as-large goes with none of --broken, --apart and --round-trip")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
     faults = zip(times_s, itertools.cycle(args.faults.split()))
@@ -135,7 +143,7 @@ def main() -> None:
     plan = [(args.first_fault / 2, "copy:all"), *faults]
     load = Load.of(args)
     site = args.record.absolute() / "site"
-    together = site_running(site, args.nodes, args.broken, args.small, args.take_vote_after)
+    together = site_running(site, args.nodes, args.broken, args.small, args.take_vote_after, args.as_large)
     running = rack_running(site, args.nodes, "", args.take_vote_after) if args.apart else together
     if args.round_trip:
         running = distant_running(site, args.nodes, args.round_trip, args.far)

@@ -175,6 +175,8 @@ class Follower(Struct):
     streams: list[Stream] = []
     packed: bytearray = bytearray()
     role: str = "viewer"
+    away_s: float = 0.0
+    """How long it stays away after each stream, which it soon leaves."""
 
     @property
     def deliveries(self) -> np.ndarray:

@@ -31,6 +31,7 @@ _SETTLE_S = 10.0  # for the last sounds' final revisions
 _CLIENTS_PER_PROCESS = 40
 _FERNMOOR_ARRAYS = 800
 _ADMIN_EVERY = 10  # clients; the rest are viewers
+_AWAY_S = (4.0, 45.0)
 _BOX_DEG = 0.01  # either side of a tie: about a kilometre
 
 
@@ -92,7 +93,10 @@ def record_run(site: Site, folder: Path, load: Load, start_s: float) -> None:
 
 
 def _cast(site: Site, folder: Path, load: Load) -> list[Follower]:
-    """A quarter of the clients have a filter. Each node has one more, which never leaves it."""
+    """A quarter of the clients have a filter. Each node has one more, which never leaves it.
+
+    A few more with filters keep going away, so that they catch up from memory and from the archive.
+    """
     ties = list(csv.DictReader((folder / "world/ties.csv").read_text().splitlines()))
     followers, num_clients = [], load.num_clients
     for number in range(num_clients):
@@ -103,7 +107,12 @@ def _cast(site: Site, folder: Path, load: Load) -> list[Follower]:
         query = filters[number // 4 % len(filters)] if number % 4 == 3 else {}
         role = "admin" if number % _ADMIN_EVERY == 1 else "viewer"
         followers.append(Follower(number, site.after(site.names[0], number), query, moves=True, role=role))
-    return followers + [Follower(num_clients + i, name, {}, moves=False) for i, name in enumerate(site.names)]
+    followers += [Follower(num_clients + i, name, {}, moves=False) for i, name in enumerate(site.names)]
+    filtered = [each.query for each in followers if each.query]
+    for away_s, query in itertools.product(_AWAY_S, filtered[:3]):
+        home = site.after(site.names[0], len(followers))
+        followers.append(Follower(len(followers), home, query, moves=True, away_s=away_s))
+    return followers
 
 
 async def _record(

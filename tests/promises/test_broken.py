@@ -24,3 +24,7 @@ def test_an_early_acknowledgement_comes_before_its_report_is_stored(tmp_path):
             assert not node.ask("GET", "/v1/reports").body
         finally:
             mock.patch.stopall()
+
+
+def test_each_threshold_of_a_large_site_can_be_lowered():
+    subprocess.run([sys.executable, "-m", "bench.promises.as_large", "--version"], check=True)
