@@ -25,6 +25,7 @@ _TIMEOUT_S = 15.0
 _READY_EVERY_S = 0.1
 _HOLDERS_EVERY_S = 2.0
 _MARK_EVERY_S = 0.5
+_KEYED_EVERY, _RESEND_S = 4, 2.0
 # Each call, and the roles that may make it besides the admin's.
 _ACCESS = {
     "POST /v1/reports": ["device"],
@@ -95,13 +96,16 @@ class Asker:
         for number, node in enumerate(itertools.cycle(self._site.names)):
             await asyncio.sleep(_MARK_EVERY_S)
             if incident := self._newest.get("incident"):
-                tasks.create_task(
-                    self._mark(incident, record.Marking(f"mark {number}", node, record.NO_ANSWER))
-                )
+                # Some have a key, and are sent to the next node too, after later marks.
+                key = {"Idempotency-Key": f"{number:016}"} if number % _KEYED_EVERY == 0 else {}
+                for turn in range(1 + bool(key)):
+                    marking = record.Marking(f"mark {number}", self._site.after(node, turn), record.NO_ANSWER)
+                    tasks.create_task(self._mark(incident, marking, key, turn * _RESEND_S))
 
-    async def _mark(self, incident: str, marking: record.Marking) -> None:
+    async def _mark(self, incident: str, marking: record.Marking, key: dict[str, str], wait_s: float) -> None:
+        await asyncio.sleep(wait_s)
         url = f"{self._site.urls[marking.node]}/v1/incidents/{incident}/mark"
-        body, headers = {"verdict": "seen", "note": marking.note}, self._site.bearer("viewer")
+        body, headers = {"verdict": "seen", "note": marking.note}, self._site.bearer("viewer") | key
         with contextlib.suppress(*FAILURES):
             async with (
                 asyncio.timeout(_TIMEOUT_S),

@@ -109,7 +109,7 @@ class OldEpoch(Struct):
 
 
 class Marking(Struct):
-    """One attempt to mark an incident, with a note that no other has."""
+    """One attempt to mark an incident, with a note that only its own resend has."""
 
     note: str
     node: str

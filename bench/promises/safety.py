@@ -17,6 +17,7 @@ PROMPT_S = 2.0
 _ROUNDING_S = 0.002  # a line's times are rounded to the millisecond
 _WRAP_S = 60.0  # the same counters in events this far apart are different reports
 _NOTICE_S = 3.0  # for a fault to take hold, and for a node to find that it is cut off
+_BEHIND_S = 90.0  # a client of a node that is gone for good may lack so much, from the faults before
 _ALWAYS = ("event", "revision", "epoch", "status", "published", "cursor")
 _POSITION = ("x", "y", "z", "ellipse")
 _LOCATED = ("solved_epoch", "reports", "delayed", "kind", "incident", "time", "frame", "region")
@@ -156,8 +157,9 @@ def clients_see_no_gap_repeat_or_change(record: Record) -> Breaches:
         must, may = wanted_by_query[str(follower.query)]
         seen = np.isin(cursors, got["cursor"])
         if not follower.moves and follower.home not in record.survivors:
-            must = must & (cursors <= got["cursor"].max(initial=0))
-            may = must
+            gone_s = max(fault.start_s for fault in record.faults if follower.home in fault.nodes)
+            is_due = np.array([line["published"] < gone_s - _BEHIND_S for line in record.lines], bool)
+            may = must = must & (is_due | (cursors <= got["cursor"].max(initial=0)))
         yield from (f"{who} missed {c}" for c in cursors[must & ~seen])
         yield from (f"{who} got {c}, which it did not ask for" for c in cursors[seen & ~may])
         yield from (f"{who} missed the revision {c}" for c in _dropped(record.lines, seen, may & ~must))
