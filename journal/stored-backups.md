@@ -51,6 +51,11 @@ The process has the lowest priority, but that does nothing for the link, where a
 the bytes. It has no default, since no one speed suits both a satellite link and a site that makes 560 GB a day. The delay to alerts
 on a shared thin link has not been measured.
 
+One live run of 20,000 arrays, on three nodes of two cores, was asked for a backup every 30 s. Under traffic each took 16 to 20 s.
+It had 99.80% of sounds within 2 s of their third report, as did a run with no backups. Its p50 and p99 were 209 and 1,333 ms, against
+135 and 730 ms. Other work loaded the machine more during the first (about 55 against 30 to 45, on 32 cores), so the pair does not
+show whether backups cost any of that. It needs a quiet machine.
+
 ## Tests
 
 SeaweedFS stalls for 20 s after each start, so the test of a store that is down closes a relay in front of it. Killing the server
