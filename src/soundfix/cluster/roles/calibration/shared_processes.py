@@ -20,11 +20,14 @@ from soundfix.store.schema.blocks import ArchiveDamaged
 
 # A process is home to no more arrays than this. With margins, full memories and a solve, they take 2 GB.
 _MOST_OWN_ARRAYS = 4000
+# A machine with more districts than these processes hold can only be a quiet site's. Each of its districts
+# then takes under 100 MB, and on the largest site each further process would take 400.
+_MOST_PROCESSES_A_CORE = 2
 _LINGER_S = 60.0  # An idle process is kept for this long, since a new one takes seconds to load its code.
 
 
 class SharedProcesses:
-    """There is at most one process for each core, unless memory calls for more."""
+    """There is at most one process for each core, or two if memory calls for more."""
 
     def __init__(self, start: Start, prepare: Prepare) -> None:
         self._start = start
@@ -52,6 +55,8 @@ class SharedProcesses:
         """Give a thread in the least busy process, for the length of a `with`."""
         self._processes = [each for each in self._processes if not each.ending.done()]
         roomy = [each for each in self._processes if each.num_districts + is_district <= self._most_districts]
+        if not roomy and len(self._processes) >= _MOST_PROCESSES_A_CORE * self._usual_count:
+            roomy = self._processes
         process = min(roomy, key=lambda each: each.burden(is_district), default=None)
         if process is None or (process.threads and len(self._processes) < self._usual_count):
             self._processes.append(process := _Process())
