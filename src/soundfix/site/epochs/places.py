@@ -39,8 +39,8 @@ class Places:
             newest = {tie.array: (tie.lat, tie.lon) for tie in ties}
             self._tied = np.array([newest.get(name, (np.nan, np.nan)) for name in names]).reshape(-1, 2)
         self._known_for, self.lat_lon = (epoch, len(names)), self._tied.copy()
-        calibration, placed = epoch.calibration, epoch.placed[epoch.placed < len(names)]
-        placements = calibration.placements[calibration.arrays["placement"][placed]]
+        calibration = epoch.calibration
+        placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
         # An epoch may reach a core before the names of its newest arrays.
         placements = placements[placements["array"] < len(names)]
         for row, frame in enumerate(calibration.frames):
