@@ -53,6 +53,29 @@ def test_a_crowd_gets_a_fifth_of_a_busy_loop_and_all_of_an_idle_one(monkeypatch)
     assert asyncio.run(took_s(0.0)) < 1.01 * 500 * 0.004
 
 
+def test_a_client_is_not_charged_for_waiting_on_its_socket(monkeypatch):
+    now_s = 0.0
+
+    async def catch_up(catching_up):
+        nonlocal now_s
+        for _ in range(100):
+            await catching_up.step()
+            now_s += 0.004
+            for _ in range(10):
+                await asyncio.sleep(0)
+
+    async def took_s():
+        nonlocal now_s
+        client = asyncio.create_task(catch_up(CatchingUp()))
+        while not client.done():
+            now_s += 0.005
+            await asyncio.sleep(0)
+        return now_s
+
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    assert asyncio.run(took_s()) < 1.3 * 100 * (0.004 + 10 * 0.005)
+
+
 def test_a_node_that_is_behind_gives_applying_most_of_a_crowded_loop(monkeypatch):
     now_s = 0.0
 
@@ -65,7 +88,8 @@ def test_a_node_that_is_behind_gives_applying_most_of_a_crowded_loop(monkeypatch
 
     async def took_s():
         nonlocal now_s
-        replica = Replica("n1", mock.Mock(follow=follow), None, None, mock.Mock(), mock.AsyncMock(), None)
+        log, bundler, ledger, metrics = mock.Mock(follow=follow), mock.Mock(), mock.Mock(), mock.Mock()
+        replica = Replica("n1", log, bundler, None, ledger, mock.AsyncMock(), metrics)
         replica._apply = apply
         applying = asyncio.create_task(replica.run())
         while not applying.done():
