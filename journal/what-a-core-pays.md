@@ -113,10 +113,11 @@ Its cores took 98 µs a report, and the backfill 9.5. The aim was 75 and 10 on t
 
 **The sum was not measured live:** the machine was never quiet enough. By these rows the cores' aim is not met.
 
-**Refinements.** The patch above changed when the locator revises, and so what it finds. This leaves the locator alone, but for a flag on a fix that only adds reports. First and final lines are the same, and corrections never wait.
+**Refinements.** The patch above changed when the locator revises, and so what it finds. This leaves the locator alone, but for a flag on a fix that only adds reports and bears out the last ellipse. In an undisturbed run first and final lines are the same, and corrections never wait.
 Waits of 0.3, 0.5, 0.75, 1 and 1.5 s would leave 2.81, 2.58, 2.39, 2.29 and 2.19 of 3.14 lines an event. Judging refinements in Python cost 1.3 µs a report, which was most of the gain.
 Two live runs before it had 0.26% of misses, 0.24 to 0.26% of ghosts and 0.35 to 0.38% of twins. One with it, which also lost its leader, had 0.36, 0.29 and 0.41%. Recall was 99.9% in all.
-A holder that dies leaves its waiting refinements to the standby's locator.
+The price is paid when a holder is lost: its waiting refinements are made good only for sounds that get a further report. In four takeovers on `fernmoor` (800 arrays, 31), 81 of 1,422 events
+ended with fewer reports than in an undisturbed run, typically 12 for 17 and never under five. With no wait, 10 did. That is 0.6 s of sounds for each takeover, whose lines stand with their earlier ellipses.
 
 **Copies.** Four `fernmoor` runs with stepped clocks (17 and 18) keep all of their 116 merges. Comparing only with the event beside it lost five, and only with its incident's recent events, one.
 
