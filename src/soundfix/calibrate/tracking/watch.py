@@ -18,6 +18,7 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 
 MISFIT_ALARM = 5.0  # a log-likelihood ratio
+SCREENED_MISFIT = 2 * MISFIT_ALARM  # what a resting map's screen gives, until a turn counts strays again
 _SYMPTOM_ALARM = 5.6  # in sigmas; a lasting lean of 0.6 sigma a report reaches it
 _CHANGED_STRAY_SHARE = 0.93  # of a changed array's reports; a few still match by chance
 _STRAY_SHARE = (0.25, 0.8)  # the bounds on an array's usual share, and in reports

@@ -14,7 +14,7 @@ from soundfix.calibrate.state.gate import CONFIRMING_SPOTS
 from soundfix.calibrate.state.neighbours import tree_of
 from soundfix.calibrate.state.sound_reservoir import spots
 from soundfix.calibrate.state.working_map import WorkingMap
-from soundfix.calibrate.tracking.watch import MISFIT_ALARM
+from soundfix.calibrate.tracking.watch import SCREENED_MISFIT
 from soundfix.calibrate.tracking.weather import swamped
 from soundfix.calibrate.validate.trials import apart_by_frame
 from soundfix.model.calibration import NO_ROW, Refusal, are_unconfirmed
@@ -84,11 +84,9 @@ class Confirmation:
         )
         unconfirmed = np.bincount(self._misses["array"], self._misses["nats"], len(timed)) > most_nats
         unconfirmed[self._inherited] |= (unheard := heard_s[self._inherited] <= self._inherited_s)
-        # An audit that has found an array ailing waits for more of its reports before it names a cause.
-        arrays = working_map.arrays
-        unconfirmed |= (
-            (arrays["misfit"] > MISFIT_ALARM) & (arrays["num_reports"] < arrays["due_reports"]) & timed
-        )
+        # An audit of missed plain sounds may wait for more reports. Strays alone raise no doubt, as in rain.
+        is_waiting = timed & (working_map.arrays["num_reports"] < working_map.arrays["due_reports"])
+        unconfirmed |= is_waiting & (working_map.arrays["misfit"] == SCREENED_MISFIT)
         working_map.note_unconfirmed(unconfirmed)
         # Falling silent explains the misses that follow, but not those of an array that was still sending.
         sending = misses[misses["time_s"] < working_map.arrays["last_received_s"][misses["array"]]]

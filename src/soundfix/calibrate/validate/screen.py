@@ -13,7 +13,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import spot_weights
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap, grown
-from soundfix.calibrate.tracking.watch import MISFIT_ALARM
+from soundfix.calibrate.tracking.watch import MISFIT_ALARM, SCREENED_MISFIT
 from soundfix.calibrate.validate.findings import Findings
 from soundfix.calibrate.validate.trials import Window, apart_by_frame, hold_trials, trials_of
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -87,7 +87,7 @@ class Screen:
         runs["nats"][is_sure] = 0.0
         changed = changed[working_map.arrays["misfit"][changed] <= MISFIT_ALARM]
         since_ids = [self._intake.first_id_after(since_s) for since_s in runs["since_s"][changed]]
-        working_map.suspect(changed, 2 * MISFIT_ALARM, np.array(since_ids, np.int64))
+        working_map.suspect(changed, SCREENED_MISFIT, np.array(since_ids, np.int64))
 
     def shows_fault(self, judged_ids: Ints, miss_weights: Floats, effort: Effort) -> bool:
         """Return whether the trials of these placements call for the checker. See `Findings`."""
