@@ -41,6 +41,7 @@ On ground with a sound every ten seconds, a moved array gets about three trials 
 A run of misses that has lasted 25 s is now audited from 3.5 nats, and an array is `unconfirmed` while its audit waits for more reports.
 
 The first array that we tried is now noticed after 108 s, the second after 124 s, and a third after about 150 s. None of them was noticed within 180 s before. The second is the expected failure in `test_resting.py`.
+To doubt every array whose audit waits was tried too. Rain and faint sounds raise those alarms by their strays, and left 7 of 25 right arrays `calibrated`.
 Resetting the run at each such audit was dropped, since an audit that finds nothing would erase the evidence.
 
 ## What no answer can tell

@@ -53,7 +53,7 @@ These are of the test woods: 36 arrays, with 1.6 sounds a second after three qui
 
 | Symptom | Cause | Change | Effect |
 |---|---|---|---|
-| A corner array was out of use for a minute or more. | Resection ignored its tie. | An array is first sought at its known place, with that as a prior. It keeps the tie until it is shown, and a vaguer review does not replace the place. | On six seeds every array was in use by 60 s, where one seed had lacked a corner after 130 s. Two of 27 further seeds still lacked one array at 120 s. |
+| A corner array was out of use for a minute or more. | Resection ignored its tie. | An array is first sought at its known place, with that as a prior. It keeps the tie until it is shown, and a vaguer review does not replace the place. | With all these changes, every tied array of twelve seeds was in use within 70 s. Four of 16 seeds had lacked an array at 130 s. Two of the twelve still lack one that has no tie. |
 | The estimator set up to eleven right arrays aside in a spell's first 20 s, and took seven for turned in its last seconds. | Until a crowd is recognised, the grid search mixes overlapping sounds. Reports that misfit those counted against their arrays. | Only a lone sound, or one that the locator has told apart, is evidence of a change. | None on the three seeds that showed it. |
 | The first solved map was sometimes turned by half a circle. | The ties' rows leave the scale free, and directions show none, so step 1 shrank the map. In step 2 no report holds the poses, so the ties moved them. | Step 1 holds the ties' similarity, and step 2 has no ties. | Step 2 had scaled the map by -0.95 to 3.7 on 15 seeds. With step 1 mended that was 1.2 to 1.6, and with both 0.99 to 1.00. |
 | Two seeds of 12 renamed the frame, and `z` jumped by 50 to 95 m. | The two steps' level is arbitrary, and a frame kept its name only within 50 m of the old level. | Their epochs are raised to the level that the frame had. | Both keep the name, and the level within 2 m. |

@@ -120,7 +120,7 @@ has the limits of the design, of which some are here too because they have such 
 | One rebooted array in twelve takes longer to return than the 20 s that is promised, and one in three among busy camps. A growing district on a full machine can take a minute or more. | `calibrate/test_slow_returns.py::test_every_array_of_a_rebooted_district_has_its_clock_within_20_s` |
 | A [map of 1,200 arrays or more](../../docs/internals/calibration.md#large-maps) rests between turns, and notices a move in up to two minutes at peak, or about two and a half where a sound comes every ten seconds. Its heights are 10 to 17 m out, and a province's 20 to 45 m. | `calibrate/test_resting.py::test_a_move_on_ground_that_has_a_sound_every_ten_seconds_is_noticed_within_two_minutes` |
 | Arrays that have no part yet, as in a province's first two minutes, get no `delayed` lines. | None |
-| A quiet site that [turns busy](../one-frame.md) locates many sounds late for its first 10 to 30 s, and for up to 50 s on a slow radio. On 800 arrays, about 3% of the first 20 s's sounds get no line within a minute. Two to four arrays of 36 are out of use for 10 to 30 s when the map from sounds takes over, and in about one world of ten one is out for over a minute. | None |
+| A quiet site that [turns busy](../one-frame.md) locates many sounds late for its first 10 to 30 s, and for up to 50 s on a slow radio. On 800 arrays, about 3% of the first 20 s's sounds get no line within a minute. Two to four arrays of 36 are out of use for 10 to 30 s when the map from sounds takes over, and an array with no tie can be out for two minutes. | None |
 | A new site with fixes that starts in birdsong waits 20 to 40 s for its map, and up to ten minutes if it has over 1,000 arrays. One that is half at peak waits about 20 s. | None |
 | A new site's very first shot has an ellipse of 80 to 120 m, since a radio's delay may grow across the site. After a crew's round, ellipses there are about 55 m until sounds, a tie or a test sound settle it. | None |
 | On a young map from ties, 90 to 97% of shots are located within 2 s of their third report. Some rounds of a volley take up to 4 s, and a few 13 to 26 s. | None |

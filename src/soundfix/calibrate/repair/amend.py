@@ -150,10 +150,13 @@ class Amender:
         working_map.clear_watch(array)
         working_map.cancel_review(array)
         if not refusal_of(found):
-            # A place that rests on a tie or on other sounds too is kept, unless these disagree.
+            # On a surveyed site, a place may rest on more than these sounds. It stays unless they disagree.
             is_vaguer = _OVERFIT * found.sigmas[:2].max() > placed["position_sigma_m"][0]
             is_near = math.dist(found.guess.position_m[:2], placed["position_m"][0, :2]) < _KEPT_PLACE_M
-            if is_vaguer and is_near and _is_same_spot(placed[0], found):
+            is_surveyed = 2 * np.count_nonzero(working_map.placements["tie_sigma_m"]) > len(
+                working_map.placements
+            )
+            if is_surveyed and is_vaguer and is_near and _is_same_spot(placed[0], found):
                 found = _on_the_spot(placed[0], found)
             # A short move can pass for a turn at first, and a turn for a move.
             past = working_map.placements[working_map.placements["until_s"] == placed["from_s"]]

@@ -12,6 +12,7 @@ from soundfix.calibrate.resect.fit import heard_share
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.gate import CONFIRMING_SPOTS
 from soundfix.calibrate.state.neighbours import tree_of
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import spots
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.watch import SCREENED_MISFIT
@@ -86,7 +87,7 @@ class Confirmation:
         unconfirmed[self._inherited] |= (unheard := heard_s[self._inherited] <= self._inherited_s)
         # An audit of missed plain sounds may wait for more reports. Strays alone raise no doubt, as in rain.
         is_waiting = timed & (working_map.arrays["num_reports"] < working_map.arrays["due_reports"])
-        unconfirmed |= is_waiting & (working_map.arrays["misfit"] == SCREENED_MISFIT)
+        unconfirmed |= is_large(working_map) & is_waiting & (working_map.arrays["misfit"] == SCREENED_MISFIT)
         working_map.note_unconfirmed(unconfirmed)
         # Falling silent explains the misses that follow, but not those of an array that was still sending.
         sending = misses[misses["time_s"] < working_map.arrays["last_received_s"][misses["array"]]]
