@@ -39,7 +39,8 @@ if "node" in sys.orig_argv:
 
 class Way(NamedTuple):
     slice_ns: int = 0
-    policy: int = os.SCHED_OTHER
+    realtime: tuple[str, ...] = ()
+    """These roles run in real time."""
     standby_niceness: int = 4
     pins: str = ""
     """`apart` keeps the cores off the first processor. `each` also gives every holder one of its own."""
@@ -58,9 +59,12 @@ WAYS = {
     "spare 4": Way(spare_cpus=4),
     "spare 0": Way(spare_cpus=0),
     "again": Way(),
-    "realtime": Way(policy=os.SCHED_RR),
+    "realtime": Way(realtime=ROLES[:3]),
+    "rt etcd": Way(realtime=("etcd", "front")),
     "17 ms": Way(spacing_s=0.017),
 }
+# For example, "before,realtime,before,realtime". A way's turns are pooled.
+TURNS = os.environ.get("WAYS", ",".join(WAYS)).split(",")
 
 
 def schedule(thread, policy, niceness, slice_ns):
@@ -95,7 +99,7 @@ def install(folder):
         bundler._APPENDS_PER_GAP = 2.3 if way.spacing_s >= 0.018 else 0.0
         for role, process in processes_of(psutil.Process(), "node"):
             for thread in process.threads() if role in ROLES[:3] else ():
-                schedule(thread.id, way.policy, 0, way.slice_ns)
+                schedule(thread.id, os.SCHED_RR if role in way.realtime else os.SCHED_OTHER, 0, way.slice_ns)
         own = sorted(roles[-1].cores.values(), key=lambda each: each._term is None)
         for number, each in enumerate(own):
             pid, is_holder = each._worker._child.pid, each._term is not None
@@ -113,10 +117,10 @@ def install(folder):
         while not (path := Path(folder, "start")).exists():
             time.sleep(1)
         start_s = float(path.read_text()) + WARM_UP_S
-        for number, (name, way) in enumerate(WAYS.items()):
+        for number, name in enumerate(TURNS):
             time.sleep(max(start_s + number * TURN_S - time.time(), 0))
             with contextlib.suppress(psutil.Error, OSError):
-                enter(way)
+                enter(WAYS[name])
                 before, began_s = cpu_s(), time.time()
                 time.sleep(max(start_s + number * TURN_S + SETTLING_S - time.time(), 0))
                 times_s.clear()
@@ -137,10 +141,10 @@ def install(folder):
 def summarise(folder):
     rows = [json.loads(line) for path in folder.glob("*.turns") for line in path.read_text().splitlines()]
     print("mean/p99 ms:", *STAGES, "| cores:", *ROLES)
-    for name in WAYS:
+    for name in dict.fromkeys(TURNS):
         own = [row for row in rows if row[0] == name]
         times_ms = (1000 * np.concatenate([[0], *(row[1][stage] for row in own)]) for stage in STAGES)
-        cores = (f"{sum(row[2].get(role, 0) for row in own):.1f}" for role in ROLES)
+        cores = (f"{sum(row[2].get(role, 0) for row in own) / TURNS.count(name):.1f}" for role in ROLES)
         print(
             f"{name:11}",
             *(f"{each.mean():.0f}/{np.percentile(each, 99):.0f}" for each in times_ms),
@@ -153,7 +157,7 @@ def main():
     folder = Path(sys.argv[1]).resolve()
     (hooks := folder.with_name(f"{folder.name}-turns")).mkdir()
     (hooks / "sitecustomize.py").write_text(_HOOK.format(str(Path(__file__).parents[2]), str(hooks)))
-    duration_s = WARM_UP_S + len(WAYS) * TURN_S
+    duration_s = WARM_UP_S + len(TURNS) * TURN_S
     command = [sys.executable, "-m", "bench.park", "local", *sys.argv[1:], f"--duration={duration_s + 5}"]
     with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(hooks)}) as run:
         try:
