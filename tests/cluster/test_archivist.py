@@ -1,5 +1,6 @@
 """The archive is written by a process of its own, whose loss costs nothing that was acknowledged."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -170,3 +171,22 @@ def test_a_stop_stores_a_write_that_had_yet_to_begin(tmp_path):
             wait_for(lambda: archiver._in_hand)
     with contextlib.closing(Archive(tmp_path / ARCHIVE_FILE)) as archive:
         assert archive.state().next_report_id == 2
+
+
+def process_id(_archive):
+    return os.getpid()
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_a_large_site_s_searches_and_look_ups_leave_the_node_s_process(tmp_path, monkeypatch, is_large):
+    monkeypatch.setattr(archive_work, "EARLY_HELPERS_ARRAYS", 0 if is_large else 1)
+
+    def done(work):
+        return asyncio.run_coroutine_threadsafe(work, node._loop).result()
+
+    with Node(tmp_path) as node:
+        node.ask("POST", "/v1/reports", line(0), "device")
+        archiver = node.service._archiver
+        done(archiver.flush())
+        assert (done(archiver.search(process_id)) != os.getpid()) == is_large
+        wait_for(lambda: (done(archiver.read(process_id, may_move=True)) != os.getpid()) == is_large)

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from threading import Event, Thread
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, BinaryIO, Generic, Self, TypeVar
 
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 
@@ -31,6 +31,8 @@ class Helper:
         self, serve: Callable[..., None], *arguments: object, look_every_s: float = LOOK_EVERY_S
     ) -> None:
         self._look_every_s = look_every_s
+        self._buffers: BinaryIO | None = None
+        """A file in memory for `send_large`."""
         context = multiprocessing.get_context("spawn")
         self.pipe, theirs = context.Pipe()
         self.process = context.Process(target=_live, args=(serve, theirs, *arguments), daemon=True)
@@ -44,15 +46,17 @@ class Helper:
             self.pipe.send_bytes(data)
 
     def send_large(self, message: object) -> None:
-        """Like `send`, for `receive_large`. NumPy's arrays are not copied while Python's lock is held."""
+        """Like `send`, for `receive_large`. The helper must answer before the next is sent.
+
+        NumPy's arrays go by a file in memory. That needs no Python lock, and wakes the helper only once.
+        """
         buffers: list[pickle.PickleBuffer] = []
         data = pickle.dumps(message, protocol=5, buffer_callback=buffers.append)
-        with self._watched(math.inf):
-            self.pipe.send((data, [buffer.raw().nbytes for buffer in buffers]))
-            for buffer in buffers:
-                rest = buffer.raw()
-                while rest:
-                    rest = rest[os.write(self.pipe.fileno(), rest) :]
+        file = self._buffers = self._buffers or os.fdopen(os.memfd_create("soundfix-buffers"), "wb")
+        file.seek(0)
+        sizes = [file.write(buffer.raw()) for buffer in buffers]
+        file.flush()
+        self.send((data, f"/proc/{os.getpid()}/fd/{file.fileno()}", sizes))
 
     def receive(self, patience_s: float = math.inf) -> Any:
         """Raises EOFError or OSError if the process has ended or stalled, or has worked for too long."""
@@ -85,6 +89,8 @@ class Helper:
         self.process.kill()
         self.process.join()
         self.pipe.close()
+        if self._buffers:
+            self._buffers.close()
 
 
 class Stream(Helper, Generic[_Item]):
@@ -110,13 +116,10 @@ class Stream(Helper, Generic[_Item]):
 
 def receive_large(pipe: Connection) -> Any:
     """In a helper, return what `Helper.send_large` was given."""
-    data, sizes = pipe.recv()
-    with open(pipe.fileno(), "rb", buffering=0, closefd=False) as stream:
-        for rest in (buffers := [memoryview(bytearray(size)) for size in sizes]):
-            while rest:
-                if not (count := stream.readinto(rest)):
-                    raise EOFError
-                rest = rest[count:]
+    data, path, sizes = pipe.recv()
+    with open(path, "rb") as file:
+        for buffer in (buffers := [bytearray(size) for size in sizes]):
+            file.readinto(buffer)
     return pickle.loads(data, buffers=buffers)
 
 

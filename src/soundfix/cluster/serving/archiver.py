@@ -129,6 +129,10 @@ class Archiver:
         stuck = time.monotonic() - self._writing_since_s > _SLOW_DISK_S
         return self._refusal or self.dispute() or (_TOO_SLOW if stuck else None)
 
+    @property
+    def _is_large(self) -> bool:
+        return len(self._ledger.roster.arrays) > archive_work.EARLY_HELPERS_ARRAYS
+
     def close(self) -> None:
         """End its processes, and release the file."""
         self._files.close()
@@ -187,7 +191,8 @@ class Archiver:
         return await self._read(lambda: reader.call(in_snapshot, work, arguments, may_move=may_move))
 
     async def search(self, work: Callable[..., _Result], *arguments: Any, is_long: bool = False) -> _Result:
-        """Like `read`, for work that may be long. It may always move."""
+        """Like `read`, for work that may be long. It may always move, and a large site's always does."""
+        is_long = is_long or self._is_large
         return await self._read(
             lambda: self._historian.call(in_snapshot, work, arguments, may_move=True, is_long=is_long)
         )
@@ -245,7 +250,7 @@ class Archiver:
                 raise self._damage
             if self._news_position > self.stored.position or loop.time() > written_s + _IDLE_WRITE_EVERY_S:
                 size = self._unstored_bytes
-                await self._write(self._ledger.take_changes())
+                await self._write(self._ledger.take_changes(lends=True))
                 self._unstored_bytes -= size
                 written_s = loop.time()
             async with self._written:
@@ -271,7 +276,7 @@ class Archiver:
             tell()
 
     async def _try_writing(self, changes: Changes) -> None:
-        if not self._keeps_helpers and len(self._ledger.roster.arrays) > archive_work.EARLY_HELPERS_ARRAYS:
+        if self._is_large and not self._keeps_helpers:
             self._keeps_helpers = True
             self._writer.keep_helper()
             for thread in (self._chores, *self._readers.values()):

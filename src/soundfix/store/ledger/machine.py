@@ -149,15 +149,18 @@ class Ledger:
             self._digest(outcome)
         return outcome
 
-    def take_changes(self) -> Changes:
-        """Return everything since the last call. Raises the `failure`, so that no half is stored."""
+    def take_changes(self, *, lends: bool = False) -> Changes:
+        """Return everything since the last call. Raises the `failure`, so that no half is stored.
+
+        If it `lends` the reports, they are no copy, and last only until `reports` forgets them.
+        """
         if self.failure:
             raise self.failure
         changes, self._changes = self._changes, Changes()
         self.feed.give_changes(changes)
         changes.state = copy.copy(self.state)
         changes.state.seats = {name: copy.copy(seat) for name, seat in self.state.seats.items()}
-        self.applier.take_changes(changes)
+        self.applier.take_changes(changes, lends)
         return changes
 
     def setting(self, key: str) -> Setting:

@@ -66,7 +66,7 @@ class RecentReports(AllReports):
         return True
 
     def view(self, first_id: int, stop_id: int) -> Table:
-        """Do as `by_id`, but mostly with no copy. The result must not be changed, or kept past a change."""
+        """Do as `by_id`, but mostly with no copy. It must not be changed, and lasts until `forget`."""
         start = first_id % len(rows := self._ring.rows)
         is_in_place = self.first_id <= first_id <= stop_id <= min(self.next_id, first_id + len(rows) - start)
         return rows[start : start + stop_id - first_id] if is_in_place else self.by_id(first_id, stop_id)

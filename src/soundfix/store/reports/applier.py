@@ -139,15 +139,15 @@ class ReportsApplier:
             self._note_copies(record, rows[:0] if repeats is None else repeats, copies, outcome)
         return True
 
-    def take_changes(self, changes: Changes) -> None:
-        """Add everything since the last call."""
+    def take_changes(self, changes: Changes, lends: bool) -> None:
+        """Add everything since the last call. See `Ledger.take_changes`."""
         roster, stop_id = self._roster, self._state.next_report_id
         first_id, num_arrays, num_kinds = self._taken
         self._taken = stop_id, len(roster.arrays), len(roster.kinds)
         changes.arrays, changes.kinds = roster.arrays.names[num_arrays:], roster.kinds.names[num_kinds:]
         changes.hints, changes.hint_blocks_kept = self.heard.take_unstored()
         if stop_id > first_id:
-            changes.reports = self.recent.by_id(first_id, stop_id)
+            changes.reports = (self.recent.view if lends else self.recent.by_id)(first_id, stop_id)
         changes.marks = self._gatherer.step(self._state, stop_id > first_id, self.heard.rows)
 
     def regained(self, sender: str) -> Regained:
