@@ -81,7 +81,46 @@ While nodes lag, every array's receipts jump, as if its clock had stepped. Each 
 With each of six nodes late by 0 to 3 s for 110 s, a resting district of 2,800 arrays took 37 CPU seconds in 160 s, for 3.8 when calm. It now takes 5.5: once over a tenth of a large map is suspected and a vote finds no step,
 the next vote waits 15 s unless a step is proven, and no suspect is audited. In seven trials with real steps of 45 to 280 clocks among 300, with and without the lateness, none was found later than before.
 
+## Timing every round
+
+The six machines then had 37% of the arrays in one frame at 420 s. A whole province was run on 32 quiet cores, four to a node, with each round of each district timed.
+That run already had the earlier screens below, and reached 88.7% at 345 s. On the six machines the same commit had 72% at 420 s.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The second screen began at 140 s, and was in force at 204 s. | 40% of the districts have heard enough by 150 s. | The screens run at 15 and 34 reports. The cut came at about 150 s on the six machines. |
+| Two more screens ran while the districts were linking. | All screens took 693 CPU seconds, and all districts' rounds 1,954. | While the site starts, a screen waits twelve times as long as the last one took, unless 2% of the arrays have no home. |
+| Mapped districts gave way only to two needier ones. | A node's last district took 160 s over 49 CPU seconds. | On a node with over four, one is enough. |
+| Districts were kept to two processors of four. | On the six machines they had 0.9 to 1.9 cores, while 10 to 29% was idle. Live work wakes on any processor, so they got the idle time of two. | A district that lacks half its map may use them all, unless the node lags or its cores wait as long as they run. |
+| Cores loaded their code after the cut. | Half of the parts had no holder for 5 to 10 s, and some standbys no core for a minute. | They load before it. |
+| A first map hid ground that bends by over 10 m. Confirmed arrays may bend by 25 m, but were confirmed only after the gate. | One district showed 79% of its arrays, and 93% after a pass that cost 15 CPU seconds. | The gate is asked again. That district showed 90% at once, and another 95% for 93%. |
+
+| Screens at so many reports; three provinces | The second begins | Largest radius, km | Arrays within 400 m that are read, % |
+|---|---|---|---|
+| 20 and 42 | 138 to 142 s | 6.2; 7.9; 11.8 | 81 to 82 |
+| 13 and 26 | 86 to 92 s | 11.6; 25.9; 26.8 | 69 to 73 |
+| 14 and 26 | the same | 7.6; 9.4; 23.1 | 73 to 76 |
+| The same, with exclaves given away | the same | 6.5; 6.8; 8.2 | 72 to 76 |
+| **15 and 34**, with that, on one province | 116 s | 8.1 | 73 |
+
+A radius of over 10 km is a district in pieces, which one to four false edges hold together. Counting weak borders as long in the layout made that no better.
+At 26 reports the small sites' margins had only 56 to 73% of the near arrays. Neither more partners nor a third edge mends that at a fair price, since whole stretches of a border have no edge yet.
+A cut at 100 s would also end no sooner, since a third of the districts wait until 200 s for their quiet ground.
+
+| Tried, or suspected | Result |
+|---|---|
+| Link at 170 s at the latest | Six quiet districts' first maps had 84 to 89% of their arrays. At 200 s the linker alone has 91 to 99% of each of 32. |
+| That reading the site's past is the largest cost | It was so only in a profile of the seconds after the cut. Unpacking takes 0.11 to 0.19 µs a report, and all reading was 7% of the districts' time. Picking rows from a block's planes saves at most 30%. |
+| That reading grows with the site after the cut | A district touches 3.4 tiles of each write at 65,000 arrays, and 4.2 at 260,000. That is about 20 times its own reports at either size. |
+| A cheaper first map | It takes 21 to 32 CPU seconds by itself, and 35 to 60 on a full machine. Linking is 11 of them, and no call in that takes over 1.4. |
+| That association was half of a first map | The test had read its reports with `np.load`, which drops a type's `align` flag. Numba then sought the kernel anew at every call, for 10 ms. The service does not do that. |
+
+A screen had at most sixteen searches, so each grew with the site. Now each has about 5,000 arrays on either side. All of them together still grow with the site's square, and none has been run at 260,000 arrays.
+Stitching 130 districts takes 1.6 s.
+
 ## What stands in the way
+
+A district stays where it was first put. If its machine turns slow during the cold start, the whole site's map waits for it.
 
 From fixes, the six machines had 80% of the arrays placed at 118 s, for 64%, but located only 57% of the sounds, for 77%: their cores fell behind and skipped reports.
 Locating by a draft takes 41 µs a report, and by the true map 22. No one sigma is the cause: halving that of the headings saves 3 µs, and the others nothing.
