@@ -3,7 +3,7 @@
 ## Open bugs
 
 Each row says what goes wrong, and how often if that is known. Its tests, under `tests/`, are expected to fail, and the run
-fails once a strict one passes. To close a bug, take its tests' marks off and delete its row. [Limits](../../docs/limits.md)
+fails once a strict one passes. A row with no such test may say why. To close a bug, take its tests' marks off and delete its row. [Limits](../../docs/limits.md)
 has the limits of the design, of which some are here too because they have such a test. The
 [glossary](../../docs/glossary.md) defines the terms.
 
@@ -13,62 +13,61 @@ has the limits of the design, of which some are here too because they have such 
 |---|---|
 | In test worlds with many reboots, outages and steps of clocks, about one shot in 100,000 stays doubled. One in 19,000 is lost, often because another was fired within 20 m and 30 ms of it. About one in 4,000 gets a wrong `time`, which the line's `time_earliest` and `time_latest` allow for. | `site/test_any_order_long_outages.py::test_no_shot_is_lost_in_an_outage_of_two_months_in_which_some_clocks_step`<br>`site/test_any_order_open_worlds.py::test_each_shot_of_that_backlog_has_its_right_time`<br>`site/test_any_order_unmended_worlds.py::test_a_first_line_that_has_one_report_of_another_shot_is_within_its_bounds` |
 | After a step of a second on a slow radio, 3 to 27% of sounds are published twice for a while, and up to 0.9% stay so. The copies say `may_repeat`, unless one is too vague to join its incident. A step of 0.2 s or less in many clocks at once takes up to 80 s to mend. If neighbours step at different moments, some reports from between those can stay that far out. | `calibrate/test_limits.py::test_a_slow_radio_s_step_of_a_second_leaves_every_sound_its_position`<br>`calibrate/test_checker.py::test_the_reports_just_after_a_district_s_slight_step_are_timed_rightly_at_once` |
-| A step of over 4 s inside a backlog is found only when its array delivers live again. Until then the backlog's later reports are misdated, within their lines' wide bounds. | None |
+| A step of over 4 s inside a backlog is found only when its array delivers live again. Until then the backlog's later reports are misdated, within their lines' wide bounds. | `calibrate/test_steps_in_long_backlogs.py::test_a_step_of_six_seconds_is_found_while_its_backlog_drains` |
 | After about one slight step of many clocks in 15, clocks that did not step are listed as stepped too. Rarely, site time is then out by that step until its next check. No position is wrong. | `calibrate/test_dating.py::test_a_slight_step_is_put_down_to_the_clocks_that_took_it_whenever_the_rounds_fall` |
-| A step of clocks that is [undone within the same outage](steps-that-cancel-in-a-backlog.md) goes unseen. Shots from between the two can stay doubled, and lie outside their bounds on time. Such lines say `may_repeat` and `steady_link_assumed`. | None |
+| A step of clocks that is [undone within the same outage](steps-that-cancel-in-a-backlog.md) goes unseen. Shots from between the two can stay doubled, and lie outside their bounds on time. Such lines say `may_repeat` and `steady_link_assumed`. | `calibrate/test_steps_in_long_backlogs.py::test_a_step_that_is_undone_within_its_outage_is_dated` |
 | On a slow radio, a step forward of all clocks by a second or two [takes a minute or more to find](staggered-steps-stay-doubled.md). Sounds are dated late until then, within their bounds. | `calibrate/test_steps_on_a_slow_radio.py::test_a_step_forward_of_all_clocks_is_found_within_a_minute` |
-| If many of a site's links are many seconds slower from the start, or turn so during quiet weeks, and state no ages, each part [locates its own copy](../a-delay-for-each-link.md) of a sound until one or two hundred shots have joined them. The slow part dates its copies late until then. If under a quarter of the arrays are on the fast link, they stay out of use, and all times stay late. Those lines say `steady_link_assumed`. | None |
+| If many of a site's links are many seconds slower from the start, or turn so during quiet weeks, and state no ages, each part [locates its own copy](../a-delay-for-each-link.md) of a sound until one or two hundred shots have joined them. The slow part dates its copies late until then. If under a quarter of the arrays are on the fast link, they stay out of use, and all times stay late. Those lines say `steady_link_assumed`. | `calibrate/test_unequal_links.py::test_a_fifth_of_the_arrays_that_are_alone_on_the_fast_link_come_into_use` |
 | At peak, about one first line in 29,000 is made of one report each from three simultaneous shots, and as few mix two. They are retracted or corrected within seconds. | `locate/test_rivals.py::test_one_report_each_of_three_shots_never_makes_a_line`<br>`locate/test_close_shots.py::test_both_shots_of_a_pair_stand`<br>`site/test_any_order_rare_worlds.py::test_no_line_is_made_of_two_shots_while_clocks_are_rough_after_a_reboot` |
 | If a run of a survey's names has slipped a row, the first one to three shots there may be hundreds of metres out until they are [located again](../../docs/internals/map-from-ties.md#faults). Those lines say `unconfirmed`. A slip by two rows can pass for one, and along a single line of arrays no slip is mended this way. There, shots can miss until sounds have refuted two ties at the slip's end. Rightly tied arrays beyond the run [may be set aside](right-neighbours-set-aside.md) until a shot falls among them or the file is corrected. | `calibrate/test_slips.py::test_the_first_sounds_are_not_put_where_slipped_rows_happen_to_fit_them`<br>`calibrate/test_tie_matching.py::test_right_arrays_beyond_a_slipped_run_stay_in_use`<br>`calibrate/test_tie_matching.py::test_no_array_stays_in_use_at_a_slipped_tie_along_a_line` |
 | If a group of adjoining ties shares an offset, shots can miss until three to seven have been heard across its border. An offset of 35 m left up to 3 misses in 12 shots on 36 arrays. Offsets of 70 to 98 m left 8 to 27 misses on sites of 216 to 240 arrays. | `calibrate/test_seams.py::test_ellipses_cover_a_slight_shared_offset_from_the_first_shots` |
 | If arrays change spots with no new ties, the first lines among them may be hundreds of metres out. If they rebooted and took each other's spots, about four shots put them back. Those on new spots return one by one, and a third may stay in use at wrong places for the first four shots. They say `unconfirmed`. Ellipses there are up to 520 m until each has fitted about seven sounds, and a second or third shot can still miss by up to 280 m. Such an array [stays `calibrated`](../earning-calibrated.md) until shots speak against it, which takes one to six if it rebooted, and can take over twelve if it did not. | `calibrate/test_tied_mending.py::test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again` |
-| On a map from ties, if the radio's delay grows by over a second a kilometre, the site's first shot or two may be up to 200 m out, and up to 55 m outside their ellipses. Most are corrected within seconds, or after later shots. | None |
-| On a new quiet site in strong wind, up to 3% of ellipses miss, most by a few metres. | None |
+| On a map from ties, if the radio's delay grows by over a second a kilometre, the site's first shot or two may be up to 200 m out, and up to 55 m outside their ellipses. Most are corrected within seconds, or after later shots. | `calibrate/test_tied_shared_errors.py::test_the_very_first_shot_holds_where_lags_grow_faster_still` |
+| On a new quiet site in strong wind, up to 3% of ellipses miss, most by a few metres. | `calibrate/test_tied_wind.py::test_a_shot_at_the_rim_lies_in_its_ellipse_after_a_gale_has_turned` |
 | A tie that puts a corner array 100 m too far out may never be set aside. That array stays `unconfirmed`, and inside its ellipse. | `calibrate/test_tied_mending.py::test_a_tie_that_puts_a_corner_array_too_far_out_is_set_aside` |
-| While a token's limit is being narrowed, a few reports may be stored although they were answered as refused. | None |
 | A site that is [laid out again elsewhere](site-laid-out-alike-elsewhere.md), with the same layout and headings and no new ties, has its shots put at the old place. | `site/test_tied_site_carried_off.py::test_no_shot_is_put_at_the_old_site_of_one_that_is_laid_out_alike_elsewhere`<br>`calibrate/test_unseen_moves.py::test_a_site_that_is_laid_out_again_elsewhere_in_the_same_pattern_does_not_vouch_for_its_old_frame` |
 | A map from ties needs about five shots to show that its ties lack their minus sign. A site with only two ties never shows it. | `calibrate/test_handedness.py::test_ties_without_their_signs_give_no_latitude_after_the_first_shot`<br>`site/test_unchecked_ties.py::test_two_ties_without_their_signs_misplace_no_sound` |
 | A bend of the map spoils ellipses for its first 15 s at peak, and a slit in it for up to 42 s. A district that is shifted in heavy rain is noticed only after the rain. | `calibrate/test_checker.py::test_a_slight_or_smooth_fault_stops_being_published_within_half_a_minute`<br>`calibrate/test_checker.py::test_a_shifted_district_is_taken_out_within_half_a_minute_in_a_downpour`<br>`calibrate/test_checker.py::test_the_arrays_that_a_slit_leaves_wrong_have_wide_ellipses_within_seconds` |
 | On a large map, a [smooth bend](../a-bend-from-residuals.md) or a shifted district spoils the ellipses there for 10 to 35 s. A bend takes about three minutes to mend, and ellipses there are 25 to 80 m meanwhile. Among detectors that are dead most of the time, one array of a shifted district stayed 60 m out for up to three minutes in one world of 18. | `calibrate/test_checker.py::test_ellipses_soon_hold_a_smooth_bend` |
 | Districts that touch with no margin between them each publish the sounds there, until the copies are retracted. A province's cold start had left 0.04% of its sounds doubled when two thirds of it were mapped, and one from fixes 0.2%. | `districts/test_mended_borders.py::test_districts_that_touch_with_no_margin_double_no_sound` |
-| Parts with a [thin margin](thin-margins-leave-twins.md) do the same until it widens. Cold starts of 600 arrays in seven parts had up to 0.5% of their sounds doubled 40 s after the last report. | None |
-| On busy machines, a part may skip reports after a fault, which leaves its regions `degraded` for 30 s. That was [2% of the time](standby-skip-degrades-regions.md) in one run. Earlier runs had 10 to 22%, which is not fully explained. | None |
-| A bent first map can swing a neighbouring district by over a kilometre. So districts that hang on one young map, with no tie of their own, have ellipses that wide for up to four minutes. A bend that lasts longer is not allowed for. | None |
-| If most detectors fire twice at one gap, on gunshots only and at the same level, up to 8% of sounds stand twice. After a power cut, a rifle shot may rarely stand twice, in one incident. | None |
-| On a quiet site, detectors that fire twice give a second event for [up to two shots in five](retriggers-on-a-new-map.md). Nearly all of those say `may_repeat`. | None |
-| If a node's machine reboots while its radio server's link is slow, and their clocks had differed by over 2 s, the delay [passes for a step of that server's clock](restart-behind-slow-link-drops-ages.md). Sounds are then dated late. | None |
-| If a radio server's clock is set back during a longer silence, in which every array also reboots, that passes for a slower link and sounds are dated early. | None |
-| If release 0.6.0 [split a site](../../docs/storage.md#a-node-that-differs), and both sides then located sounds, some events from that time may be doubled or retracted, and their evidence files say that reports are missing. | None |
-| Over arrays that cannot measure elevation, thunder or an aircraft now and then gets a line whose ellipse misses it. | None |
+| Parts with a [thin margin](thin-margins-leave-twins.md) do the same until it widens. Cold starts of 600 arrays in seven parts had up to 0.5% of their sounds doubled 40 s after the last report. | `site/test_thin_margins.py::test_a_margin_that_is_still_thin_doubles_no_sound` |
+| On busy machines, a part may skip reports after a fault, which leaves its regions `degraded` for 30 s. That was [2% of the time](standby-skip-degrades-regions.md) in one run. Earlier runs had 10 to 22%, which is not fully explained. | None. It takes an overloaded machine, and the mark was true in the run that was traced. |
+| A bent first map can swing a neighbouring district by over a kilometre. So districts that hang on one young map, with no tie of their own, have ellipses that wide for up to four minutes. A bend that lasts longer is not allowed for. | `districts/test_stitcher.py::test_ellipses_hold_beyond_a_map_that_stays_bent` |
+| If most detectors fire twice at one gap, on gunshots only and at the same level, up to 8% of sounds stand twice. After a power cut, a rifle shot may rarely stand twice, in one incident. | `locate/test_retriggers.py::test_no_shot_stands_twice_if_most_detectors_fire_twice_on_shots_alone` |
+| On a quiet site, detectors that fire twice give a second event for [up to two shots in five](retriggers-on-a-new-map.md). Nearly all of those say `may_repeat`. | `locate/test_retriggers.py::test_a_slow_retrigger_doubles_none_of_a_site_s_first_shots` |
+| If a node's machine reboots while its radio server's link is slow, and their clocks had differed by over 2 s, the delay [passes for a step of that server's clock](restart-behind-slow-link-drops-ages.md). Sounds are then dated late. | None. The two give the same input, so no age is stated. `connectors/test_server_clock.py::test_no_age_is_told_where_a_slow_link_and_a_wrong_clock_look_the_same` passes. |
+| If a radio server's clock is set back during a longer silence, in which every array also reboots, and the next uplink is held up by over a second, that passes for a slower link. Sounds are then dated early. | `connectors/test_server_clock.py::test_a_step_beside_a_reboot_of_every_array_gives_no_lasting_age_though_the_next_uplink_is_held_up` |
+| If release 0.6.0 [split a site](../../docs/storage.md#a-node-that-differs), and both sides then located sounds, some events from that time may be doubled or retracted, and their evidence files say that reports are missing. | None. That release stored those lines. |
+| Over arrays that cannot measure elevation, thunder or an aircraft now and then gets a line whose ellipse misses it. | `locate/test_doubted_thunder.py::test_a_faint_clap_over_flat_arrays_gets_no_line_that_misses_it` |
 | Two shots from one spot in a backlog are merged if each array lost one of its two reports, and no counter shows that. Until the detectors' dead time is learned, it can hide the second of two close guns. | `site/test_copies.py::test_two_shots_in_a_backlog_stay_two_although_no_counter_shows_the_lost_reports`<br>`site/test_copies.py::test_both_of_two_close_guns_are_located_although_the_detectors_are_deaf_for_long` |
 | Firmware that prints a time's fraction without its leading zeros loses one report in ten, and about one sound in 150. A map from ties does not name those arrays. | `site/test_counting_and_printing.py::test_a_map_from_ties_names_the_arrays_that_drop_leading_zeros` |
-| Firmware whose [seconds and fractions roll over apart](../torn-times.md) is mended only after a few dozen detections of each array, which takes days on a quiet site. About one report in 150 then stays a second out. | None |
+| Firmware whose [seconds and fractions roll over apart](../torn-times.md) is mended only after a few dozen detections of each array, which takes days on a quiet site. About one report in 150 then stays a second out. | `calibrate/test_torn_times.py::test_a_quiet_site_s_first_shot_has_one_event_that_holds_it_though_its_times_are_torn` |
 | An array that is moved with no reboot keeps its old place until sounds contradict that, which took up to 43 s in one busy test world. A [corner array](moved-rim-array-passes-for-a-step.md) that is carried outward takes up to about two minutes, with a reboot or without. | `calibrate/test_limits.py::test_no_moved_array_is_ever_called_calibrated_at_its_old_place` |
-| On a busy site whose detectors are dead for a second after a report, a [district that shifts by 70 m](../a-shift-among-deaf-detectors.md) is usually taken out within 45 s. In three test worlds of 18, some array was still `calibrated` and 35 to 62 m out after two minutes, in two of them with wide ellipses. | None |
+| On a busy site whose detectors are dead for a second after a report, a [district that shifts by 70 m](../a-shift-among-deaf-detectors.md) is usually taken out within 45 s. In three test worlds of 18, some array was still `calibrated` and 35 to 62 m out after two minutes, in two of them with wide ellipses. | `calibrate/test_checker_in_crowds.py::test_no_array_of_such_a_district_is_still_calibrated_at_its_old_place_after_two_minutes` |
 | A crew's round is known by its reboots in turn. If all arrays are switched on together, or after hours off, a move before the site's first shot goes unseen, and later ellipses can miss. | `calibrate/test_rehung_side.py::test_ellipses_allow_for_all_arrays_having_been_rehung_30_m_east_and_switched_on_together` |
 | If a crew moves a single row of arrays on by one spot each, or reboots none of them, shots can fit the old map. They are then put one spot out, with narrow ellipses. | `site/test_lost_sounds.py::test_an_ellipse_holds_its_shot_though_each_hearer_has_moved_on_by_one_spot` |
-| A map from ties needs two shared sounds to learn that a link [has always been slower](steady-slower-link-is-not-learned.md), and learns no delay of over 3.5 s. Until then shots may be published twice, or dated late beyond their bounds. Such lines say `may_repeat` and `steady_link_assumed`. | None |
-| After a busy spell, a quiet site's ellipses are little more than the fixes' shared bias allows for. In one test world, where that was about 7 m, 6 of 46 lines missed. A large map that [starts from fixes](../starting-a-busy-site-from-fixes.md) had one array of 2,800 placed 161 m out for at least 25 s. | None |
+| A map from ties needs two shared sounds to learn that a link [has always been slower](steady-slower-link-is-not-learned.md), and learns no delay of 6 s or more. Until then shots may be published twice, or dated late beyond their bounds. Such lines say `may_repeat` and `steady_link_assumed`. | `calibrate/test_tied_clocks.py::test_sounds_show_a_link_that_has_always_been_seven_seconds_slower` |
+| After a busy spell, a quiet site's ellipses are little more than the fixes' shared bias allows for. In one test world, where that was about 7 m, 6 of 46 lines missed. A large map that [starts from fixes](../starting-a-busy-site-from-fixes.md) had one array of 2,800 placed 161 m out for at least 25 s. | None. No sound shows a bias that all fixes share. The large map has no quick test. |
 | An error of far over 60 m in one of only [two ties](r30-few-ties.md) goes unseen. | `calibrate/test_georeference.py::test_ellipses_cover_a_wrong_tie_that_is_not_set_aside` |
 | A clock's step of 5 ms is followed, but [not recorded](r34-r38-slight-and-fresh-changes.md). It is 1.7 m of path. | `calibrate/test_limits.py::test_a_clock_step_of_5_ms_is_recorded` |
 | A few worlds [break a target that release 0.4.0 met](five-worlds-worse-than-0.4.0.md). | `calibrate/test_limits.py::test_a_world_that_release_0_4_0_got_right_is_still_right` |
 | [Rounding](rounding-decides-near-limits.md) decides some verdicts on the map. The median array then moves 6 cm. | `calibrate/test_rounding.py::test_the_last_bit_of_the_times_moves_no_array_by_a_centimetre` |
-| An area of a map that is 20 m or 60 ms out [may spoil 5 to 20% of its lines](wrong-map-noticed-late.md) for two minutes. A smooth bend is not measured in a frame of under 40 arrays. | None |
-| A frame of under 25 arrays can be up to 3% too small or large, and its ellipses miss more often. | None |
-| With a few sounds a day and no ties, an event's `time` can be a second out, and up to 2% of sounds may stay published twice. | None |
-| Where reports have no level or duration, about one line in ten of lightning that strikes the ground can miss by tens of metres. | None |
+| An area of a map that is 20 m or 60 ms out [may spoil 5 to 20% of its lines](wrong-map-noticed-late.md) for two minutes. A smooth bend is not measured in a frame of under 40 arrays. | `calibrate/test_checker_in_crowds.py::test_ellipses_hold_in_the_minute_after_half_of_a_busy_site_has_shifted_by_20_m` |
+| A frame of under 25 arrays can be up to 3% too small or large, and its ellipses miss more often. | None. It was seen in runs of many hours. Ten small frames of plain physics were within 0.7%. |
+| With a few sounds a day and no ties, an event's `time` can be a second out, and up to 2% of sounds may stay published twice. | None. It takes weeks of such a site, which `bench.slow_sites` plays as `daily`. |
+| Where reports have no level or duration, about one line in ten of lightning that strikes the ground can miss by tens of metres. | `locate/test_sky.py::test_the_ellipse_of_a_stroke_on_the_ground_holds_its_channel_with_no_levels` |
 
 ### Lost data
 
 | What happens | Expected failure |
 |---|---|
-| A lone node [rebuilds](../../docs/storage.md#damage-and-full-disks) any damage to its SQLite file, but damage to a segment that is wider than its parity [loses what those blocks held](../../docs/storage.md#what-damage-costs). A crash together with damage to the end of its log loses the last 0.5 s of reports, or two minutes of a resting site's heartbeats. | None |
+| A lone node [rebuilds](../../docs/storage.md#damage-and-full-disks) any damage to its SQLite file, but damage to a segment that is wider than its parity [loses what those blocks held](../../docs/storage.md#what-damage-costs). A crash together with damage to the end of its log loses the last 0.5 s of reports, or two minutes of a resting site's heartbeats. | None. No other copy exists, so only a backup or a second node can help. |
 | A replica that is [resumed from a snapshot of its memory](r5-r6-an-old-copy-that-votes.md) votes with an old log. If the only newer disk is away then, acknowledged reports are lost. | `cluster/test_voter.py::test_a_resumed_snapshot_loses_nothing_though_the_only_newer_disk_is_away` |
-| If a replica goes back to a disk snapshot from before `recover --without` began a new log, it can resume the replaced history with the replica that was given up. They then serve without the later reports [until the third replica returns](../one-command.md#an-old-disk-after-a-new-log), since they cannot tell that from a power cut. After the recovery that it names, the site has all that either history confirmed. | None |
+| If a replica goes back to a disk snapshot from before `recover --without` began a new log, it can resume the replaced history with the replica that was given up. They then serve without the later reports [until the third replica returns](../one-command.md#an-old-disk-after-a-new-log), since they cannot tell that from a power cut. After the recovery that it names, the site has all that either history confirmed. | None. The two give the same input. `cluster/test_one_command.py::test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_and_nothing_is_lost` passes. |
 | An uplink at MQTT's QoS 0 [is lost](../../docs/radios.md#when-an-uplink-can-be-lost) if its connection is dead, or stalls for three minutes. | `connectors/test_losses_are_shown.py::test_an_uplink_at_qos_0_outlasts_a_break_of_every_subscription` |
-| Replicas that still run behind a broken link, after the site was recovered without them, serve until they reach one of its nodes. They then [give back](../../docs/operations.md#what-a-replaced-history-gives-back) what they confirmed. Their change of the retention limit goes unnoticed if the site has changed it more often since. | None |
+| Replicas that still run behind a broken link, after the site was recovered without them, serve until they reach one of its nodes. They then [give back](../../docs/operations.md#what-a-replaced-history-gives-back) what they confirmed. Their change of the retention limit goes unnoticed if the site has changed it more often since. | `cluster/test_replaced_changes.py::test_a_longer_limit_is_made_or_shown_though_the_site_has_changed_its_own_more_often` |
 | While a node reaches no other, the uplinks that only it got, by webhook or at QoS 0, are on its disk alone. | `connectors/test_losses_are_shown.py::test_a_held_uplink_outlasts_the_only_disk_that_has_it` |
-| A request that failed as its node died can [take effect when that node returns](returning-node-destroys-records.md), unless a later one has overtaken it. | None |
+| A request that failed as its node died can [take effect when that node returns](returning-node-destroys-records.md), unless a later one has overtaken it. | None. The node cannot know that it did not confirm that request, and dropping a confirmed one would lose data. |
 | An update can replace an edit that a ranger saved a moment earlier in [EarthRanger](../../docs/ranger-tools.md#earthranger), and an edit of soundfix's marker in [TAK](../../docs/ranger-tools.md#tak) that was not shared, or whose server keeps no history. | `connectors/test_rangers_work_stands.py::test_a_location_that_is_set_between_a_look_and_an_edit_stays` |
 
 ### Sounds that are missed or mistaken

@@ -12,6 +12,7 @@ from soundfix.simulator.truth import make_world, true_calibration
 from tests.support.calibrate.checker import faults
 from tests.support.calibrate.driving import Drive, calibrated, grove
 from tests.support.calibrate.plain import Plain
+from tests.support.open_bugs import open_bug
 
 
 @functools.cache
@@ -56,15 +57,19 @@ def without_dead_time(reports, dead_s):
     return reports[kept]
 
 
+def shift_the_west(plain, by_m):
+    west = [array for array, place in plain.places.items() if place.real < 0]
+    places, headings = ([each[array] for array in west] for each in (plain.places, plain.headings))
+    plain.put(west, np.array(places) + by_m, headings, reboot=False)
+
+
 def shifted_among_dead_detectors(seed, until_s):
     """Return a world whose west is shifted at 280 s, and a drive up to then."""
     plain = Plain(seed)
     plain.put(range(36), plain.grid(6, 6))
     plain.sounds(0, 200, 1.0)
     plain.sounds(200, 280, 3.0)
-    west = [array for array, place in plain.places.items() if place.real < 0]
-    places, headings = ([each[array] for array in west] for each in (plain.places, plain.headings))
-    plain.put(west, np.array(places) + 70j, headings, reboot=False)
+    shift_the_west(plain, 70j)
     plain.sounds(280, until_s, 3.0)
     drive = Drive(plain, without_dead_time(plain.reports, 1.0)).until(280)
     if len(calibrated(drive.last)) < 36:
@@ -81,3 +86,20 @@ def test_an_array_whose_new_clock_has_taken_up_its_shift_is_put_right():
     plain, drive = shifted_among_dead_detectors(6, 520)
     errors_m = plain.map_errors_m(drive.until(520).last, range(36))
     assert len(errors_m) > 33 and errors_m.max() < 25
+
+
+@open_bug("journal/bugs/wrong-map-noticed-late.md")
+def test_ellipses_hold_in_the_minute_after_half_of_a_busy_site_has_shifted_by_20_m():
+    plain = Plain(2)
+    plain.put(range(36), plain.grid(6, 6))
+    plain.sounds(0, 150, 1.0)
+    shift_the_west(plain, 20j)
+    shots = plain.shots(155, 12, 5.0)
+    assert plain.misses(plain.drive(215), *shots).sum() <= 1
+
+
+@open_bug("journal/a-shift-among-deaf-detectors.md")
+def test_no_array_of_such_a_district_is_still_calibrated_at_its_old_place_after_two_minutes():
+    for seed in (8, 11, 16):
+        plain, drive = shifted_among_dead_detectors(seed, 400)
+        assert plain.map_errors_m(drive.until(400).last, range(36)).max(initial=0) < 25

@@ -11,6 +11,7 @@ from soundfix.calibrate.validate.checker import Checker
 from soundfix.simulator.scenario import Radio
 from tests.support.calibrate.driving import Drive, central, grove, true_xy
 from tests.support.calibrate.outages import Troubles
+from tests.support.open_bugs import open_bug
 
 busy_grove = functools.partial(grove, 1, num_arrays=36, events_per_array_s=4 / 36)
 
@@ -112,3 +113,18 @@ def test_a_step_is_found_while_its_backlog_drains_and_none_is_made_up(step_s):
     errors_s = troubles.errors_s(last, 150, 480, received_s=550)
     assert np.mean(np.abs(errors_s) < 0.2) > 0.99
     assert set(last.changes["array"]) == set(arrays[: 12 * bool(step_s)])
+
+
+@open_bug("A backlog is searched only for steps of up to 4 s")
+def test_a_step_of_six_seconds_is_found_while_its_backlog_drains():
+    arrays = central(world := busy_grove(duration_s=240.0), 12)
+    troubles = Troubles(world).step(130, 6.0, arrays).cut_off(100, 200, per_s=2, arrays=arrays)
+    errors_s = troubles.errors_s(Drive(world, troubles.reports).until(240).last, 130, 200, received_s=235)
+    assert np.mean(np.abs(errors_s) > 1) < 0.01
+
+
+@open_bug("journal/bugs/steps-that-cancel-in-a-backlog.md")
+def test_a_step_that_is_undone_within_its_outage_is_dated():
+    arrays = central(world := busy_grove(duration_s=300.0), 12)
+    troubles = Troubles(world).step(150, 3.0, arrays).step(180, -3.0, arrays).cut_off(120, 220, arrays=arrays)
+    assert troubles.share_right(Drive(world, troubles.reports).until(300).last, 150, 180) > 0.99

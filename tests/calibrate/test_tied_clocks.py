@@ -9,6 +9,7 @@ from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, u
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.weathered import Weathered
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS
+from tests.support.open_bugs import open_bug
 
 
 class Unsteady(Weathered):
@@ -245,3 +246,13 @@ def test_heartbeats_with_whole_seconds_are_not_taken_for_exact():
     woods.false_reports(0.0, 48 * HOUR_S, 15 / 86_400)
     errors_m, majors_m = woods.wait(12 * HOUR_S).volley(30).T
     assert (errors_m > majors_m).sum() <= 1 and np.median(errors_m) < 8
+
+
+@open_bug("journal/bugs/steady-slower-link-is-not-learned.md")
+def test_sounds_show_a_link_that_has_always_been_seven_seconds_slower():
+    woods = Unsteady(1)
+    woods.links_s[woods.east] = 7.0
+    woods.wait(6 * HOUR_S)
+    for _ in range(8):
+        woods.shoot_between_halves()
+    assert woods.crack_s() < 0.2

@@ -9,6 +9,7 @@ from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
 from tests.support.calibrate.plain import GUNSHOT, SPEED_MPS, START_S
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
+from tests.support.open_bugs import open_bug
 
 ALL = range(NUM_ARRAYS)
 METRE_DEG = 1 / 111_300
@@ -166,3 +167,11 @@ def test_a_site_that_was_rehung_is_widened_until_new_ties_bear_it_out():
     give(woods, woods.ties + fresh)
     assert not woods.last.frames[0].unconfirmed and covered_m(woods) < 25
     assert not num_missed(woods.volley(4))
+
+
+@open_bug("A first ellipse allows for lags that grow by a second a kilometre, and not for much more")
+def test_the_very_first_shot_holds_where_lags_grow_faster_still():
+    for seed, lag_s_per_km in ((1, 1.5), (3, 2.5)):
+        woods = Woods(seed)
+        woods.lags_s = lag_s_per_km * np.array([1.0 + place.real / 1000 for place in woods.places.values()])
+        assert not num_missed(woods.wait(6 * HOUR_S).fire())

@@ -4,6 +4,7 @@ import numpy as np
 
 from tests.support.calibrate.plain import GUNSHOT, SPEED_MPS
 from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.open_bugs import open_bug
 
 
 class Windy(Woods):
@@ -42,3 +43,14 @@ def test_the_first_shot_in_a_gale_lies_in_its_ellipse():
     woods.wind_mps = 10 + 4j
     error_m, major_m = woods.fire()[-1]
     assert error_m < major_m
+
+
+@open_bug("Ellipses at the rim allow too little for a gale that has turned since the last shot")
+def test_a_shot_at_the_rim_lies_in_its_ellipse_after_a_gale_has_turned():
+    for seed in (2, 3):
+        woods = Windy(seed)
+        woods.wind_mps = 15 + 5j
+        woods.wait(6 * HOUR_S).volley(8)
+        woods.wind_mps *= -1
+        errors_m, majors_m = woods.fire(800j).T
+        assert (errors_m < majors_m).all()

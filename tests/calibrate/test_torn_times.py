@@ -11,6 +11,7 @@ from soundfix.model.report import REPORT
 from tests.support.calibrate.driving import grove
 from tests.support.calibrate.plain import OTHER, START_S
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
+from tests.support.open_bugs import open_bug
 
 PHASES_S = np.random.default_rng(0).random(60)
 
@@ -92,3 +93,10 @@ def test_a_quiet_site_names_torn_clocks_and_locates_by_them_also_after_a_restart
         assert (errors_m < majors_m).all() and np.median(majors_m) < 60
         assert (woods.last.arrays["refusal"] == Refusal.TORN_TIMES).all()
         woods.restart()
+
+
+@open_bug("journal/torn-times.md")
+def test_a_quiet_site_s_first_shot_has_one_event_that_holds_it_though_its_times_are_torn():
+    for seed in (1, 2):
+        errors_m, majors_m = TornWoods(seed).wait(6 * HOUR_S).fire().T
+        assert len(errors_m) and (errors_m < majors_m).all()

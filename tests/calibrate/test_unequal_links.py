@@ -8,6 +8,7 @@ import pytest
 from soundfix.model.calibration import ClockIndex
 from tests.support.calibrate.driving import calibrated
 from tests.support.calibrate.plain import Plain
+from tests.support.open_bugs import open_case
 
 LARGER, SMALLER, END_S = range(25), range(25, 45), 420.0
 
@@ -46,3 +47,8 @@ def test_the_halves_are_joined_on_the_time_of_the_faster(slow, lag_s):
     delays_s = drive.reports["received_s"] - ClockIndex(drive.last.clocks).read(drive.reports)[1]
     assert len(drive.last.frames) == 1
     assert np.nanmax(np.abs(delays_s - lag_s * np.isin(drive.reports["array"], slow))) < 1
+
+
+@pytest.mark.parametrize("lag_s", [0, open_case(15, reason="journal/a-delay-for-each-link.md")])
+def test_a_fifth_of_the_arrays_that_are_alone_on_the_fast_link_come_into_use(lag_s):
+    assert len(calibrated(Halves(1, range(36), lag_s).drive(200).last)) == len(LARGER) + len(SMALLER)

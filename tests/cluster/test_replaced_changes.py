@@ -25,6 +25,7 @@ from soundfix.store.recovery.archive_files import (
 from tests.support.cluster.retention import ask
 from tests.support.cluster.simulation import Cluster
 from tests.support.cluster.withdrawals import HONEST, send
+from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import START_S
 from tests.support.web.locating import calibration, heartbeats, shot, spot
 
@@ -166,3 +167,13 @@ def test_a_shorter_limit_and_a_mark_with_no_sound_are_shown_and_not_made(cluster
     fault = give_back(cluster, 0).fault
     assert "kept for 7 days" in fault and "Bo's confirmed" in fault
     assert cluster.nodes[0].service.retention.days == 30
+
+
+@open_bug("Of two histories, the limit that has been written less often passes for the earlier one")
+def test_a_longer_limit_is_made_or_shown_though_the_site_has_changed_its_own_more_often(cluster):
+    ask(cluster, lambda service: service.retention.limit(900, SERVICE_ITSELF))
+    recover(cluster)
+    for days in (40, 50):
+        ask(cluster, lambda service, days=days: service.retention.limit(days, SERVICE_ITSELF))
+    fault = give_back(cluster, 0).fault
+    assert cluster.nodes[0].service.retention.days == 900 or "kept for 900 days" in (fault or "")

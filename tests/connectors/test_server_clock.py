@@ -9,6 +9,7 @@ from soundfix.connectors.server_clock import SERVER, ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
 from tests.support.connectors.uplinks import chirpstack, frame, post, refuse, stored, things_stack
+from tests.support.open_bugs import open_bug
 from tests.support.web.scripted import Node, wait_for
 
 
@@ -224,3 +225,11 @@ def test_an_uplink_s_airtime_follows_its_rate_and_is_part_of_its_age(tmp_path, s
         post(node, with_rate(server, 1, 12), server)
         wait_for(lambda: stored(node))
         assert stored(node)[0]["age_s"] >= 1.482
+
+
+@open_bug("A wait that falls once passes for a backlog that drains, however long it then stays the same")
+def test_a_step_beside_a_reboot_of_every_array_gives_no_lasting_age_though_the_next_uplink_is_held_up():
+    clock = ServerClock()
+    take(clock, 0)
+    ages_s = [take(clock, 900 + 5 * n, waited_s=2 * (n == 0), error_s=-20, boot=2) for n in range(80)]
+    assert ages_s[-1] < 0.1

@@ -15,6 +15,7 @@ from soundfix.districts.stitching.pieces import condense
 from soundfix.model.calibration import position_covariance_m2
 from tests.support.districts.drawn import NOW_S, DrawnSite
 from tests.support.districts.stitcher import stitched
+from tests.support.open_bugs import open_bug
 
 
 def squared_sigmas(site, found):
@@ -118,3 +119,21 @@ def test_the_doubt_beyond_a_lone_join_spares_the_held_part_and_ends_with_the_map
 
 def test_a_poor_fit_at_a_corner_does_not_part_a_district_from_the_site():
     assert len(DrawnSite(28, 3, 200, 8, 1.0, seed=1).maker().advance(NOW_S).stitch.frames) == 1
+
+
+@open_bug("The doubt beyond a lone join ends with its map's youth, even if that map is still bent")
+def test_ellipses_hold_beyond_a_map_that_stays_bent(monkeypatch):
+    def bent(found, arrays, assignment, ties):
+        """The middle district's half that lies beyond its own middle is turned by four degrees."""
+        if assignment.district == 1:
+            xy_m, is_east = found.placements["position_m"][:, :2], lon[arrays] > np.median(lon[arrays])
+            xy_m[is_east] += (xy_m[is_east] - xy_m.mean(axis=0)) @ [[0, 0.07], [-0.07, 0]]
+        return condense(found, arrays, assignment, ties if assignment.district == 0 else [])
+
+    lon = DrawnSite(3, 1, 300, 24, 1.0, seed=1).lon
+    monkeypatch.setattr("tests.support.districts.drawn.condense", bent)
+    maker = (site := DrawnSite(3, 1, 300, 24, 1.0, seed=1)).maker()
+    maker.advance(NOW_S)
+    found = compose(site.plan, maker.advance(NOW_S + 600).stitch, site.versions)
+    is_beyond = site.plan.home[found.placements["array"]] == 2
+    assert np.mean(squared_sigmas(site, found)[is_beyond] > 5.99) <= 0.05

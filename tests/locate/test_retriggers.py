@@ -13,6 +13,7 @@ from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, u
 from tests.support.locate.forest import GUNSHOT, START_S, blinded, forest, hear, numbered, play, standing
 from tests.support.locate.retriggers import retriggers
 from tests.support.locate.sky import strays
+from tests.support.open_bugs import open_bug
 
 SITE = forest()
 GAP_S = 6.0  # between one sound of a day and the next
@@ -187,3 +188,18 @@ def test_the_gap_of_one_array_among_many_is_not_taken_for_the_sites():
     play(locator, numbered(reports, retriggers(reports[reports["array"] == odd], 0.6, fainter_db=12)))
     assert np.flatnonzero(locator._memory.listeners["chains"]["proven"]).tolist() == [odd]
     assert not locator._memory.scratch["retrigger_s"].any()
+
+
+@open_bug("Retriggers on shots alone, at their level, are learned only from arrays that have none")
+def test_no_shot_stands_twice_if_most_detectors_fire_twice_on_shots_alone():
+    reports = day(120)
+    again = retriggers(reports[(reports["kind"] == GUNSHOT) & (reports["array"] % 10 < 8)], 0.25)
+    lines = standing(play(Locator(SITE), numbered(reports, again)))
+    assert sum(each.time_s > START_S + 59.5 * GAP_S for each in lines) == 60
+
+
+@open_bug("journal/bugs/retriggers-on-a-new-map.md")
+def test_a_slow_retrigger_doubles_none_of_a_site_s_first_shots():
+    reports = day(5, kinds=[GUNSHOT])
+    again = retriggers(reports, 0.25, fainter_db=3)
+    assert len(standing(play(Locator(SITE), numbered(reports, again)))) == 5

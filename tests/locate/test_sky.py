@@ -21,6 +21,7 @@ from tests.support.locate.forest import (
     standing,
 )
 from tests.support.locate.sky import SITE, strays
+from tests.support.open_bugs import open_bug
 
 # Onsets that are this unsure let chance reports fit a place more often.
 BLURRED = replace(SITE, noise=replace(SITE.noise, onset_sigma_s=10 * SITE.noise.onset_sigma_s))
@@ -183,3 +184,9 @@ def test_a_stroke_with_no_levels_is_known_by_its_height_and_its_reliable_directi
     shot["reliability"] = 0.75
     (line,) = standing(play(Locator(site), shot))
     assert SIGMAS_95 * np.sqrt(max(line.fix.covariance_m2)) < 15
+
+
+@open_bug("With no level, duration or height, a stroke is taken for a sound from one point")
+def test_the_ellipse_of_a_stroke_on_the_ground_holds_its_channel_with_no_levels():
+    lines = standing(play(Locator(SITE), hear(SITE, 0, 40, -30 / SPEED_MPS, count=16)))
+    assert all(sigmas2(line, 30, 40) < SIGMAS_95**2 for line in lines)

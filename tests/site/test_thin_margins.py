@@ -4,6 +4,7 @@ import pytest
 
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.backfill import backfill, invalidations
+from tests.support.open_bugs import open_bug
 from tests.support.site.parted import Parted, begun, count_twins, events_by_sound, tiles
 
 WIDENED_S, END_S = 40, 130
@@ -64,3 +65,12 @@ def test_the_twins_are_merged_even_while_old_debts_are_held(world, whole, monkey
     run.follow(homes)
     run.until(END_S)
     assert count_twins(run) - count_twins(whole) <= num_twins // 10
+
+
+@open_bug("journal/bugs/thin-margins-leave-twins.md")
+def test_a_margin_that_is_still_thin_doubles_no_sound(world):
+    run = Parted(world)
+    run.adopt(run.calibration)
+    run.follow(tiles(run.calibration, 2, 1), half_ranges=0.1)
+    run.until(15)
+    assert not count_twins(run)
