@@ -35,3 +35,21 @@ These verdicts come from reading each change. The last six rows are a second rea
 | `test_seams` | | It is as strict. |
 | Open bugs that lost their marks; expected names of frames | | They are as strict. |
 | A test that forces `is_busy` | | It is as strict. |
+
+## The last changes: unplaced shots, catching up and spares
+
+A reader who wrote none of them compared every line that these changes took out of a test. None needed restoring.
+
+| Test | The change | What the check found |
+|---|---|---|
+| `test_rapid_fire`, each round of a burst | The test of 90% went, and the whole site plays two of its 40 bursts. | The demand is that of 0.7.0, which is stricter. The old test was run once more on all 40 through a whole site, and passed. |
+| `test_short_steps`, a burst with no place | Its hearers are made placeless by hand. | It has the same limits, and still tests a burst with no place. |
+| `test_lost_sounds`, a shot from far outside | A heavier drizzle is added, since the light one now gives no line. | Both are still forbidden a line without a doubt. Only the heavier must give one. No line is the [documented answer](../docs/internals/locating.md) to a bang far outside. |
+| `test_shots_among_many`, `test_shot_beside_saw`, `test_tail` | They have more cases. | Each old case has its old input and limit. The looser limit in `test_tail` is only for its new, tiny buffers. |
+| `test_busy_spells`, `test_swaps_after_spells`, `test_broken_arrays`, `test_resting`, `cli/test_survey` | Open bugs lost their marks, and assertions were added. | They are stricter. `test_resting` keeps an expected failure for another array. |
+| `test_warm_standbys`, takeovers | It runs with refinements that wait, and without. | Both runs have the old limits. |
+| `test_feed_stream`, taking turns | It asks for one read of the archive at once, where it allowed eight of memory. | It is as strict for the archive. `test_returning_clients` limits the share of the loop. |
+| `test_feed_stream`, clients of areas | It moved to `test_catching_up_by_area`. | It still asks for each client's exact lines, and that none is read twice. |
+| `test_paths` | `s3://` became a place for backups, so `sftp://` took its case. | It is as strict. `s3://` is still refused elsewhere, and makes no file. |
+| `test_sampling`, `test_tied_mending` | Each gained a test. | No old one asks for less. |
+| `test_compile`, `test_spare_cpus`, `test_returning_clients`, `test_section_tokens`, the tests of moved modules | Only names, hooks and set-up changed. | They are as strict. |
