@@ -59,6 +59,7 @@ HORIZON_RAD = 0.8
 """The width of the band of directions that sounds come from. A flat array's azimuths are spread over it."""
 _SAME_WAY_RAD = 0.15  # two or three of a direction's errors
 _EVEN_REPORTS = 10  # a few reports that agree in direction are no habit: this many are assumed to scatter
+_STUCK_SHARE = 0.1  # of lone sounds; a working array has more, except in a chorus
 
 _Times = TypeVar("_Times", float, Floats)
 
@@ -130,8 +131,8 @@ def tabulate_heard(reports: Table, lone: Floats, noise: Noise, wander: float) ->
     if (sensing := sensing_of(doa)) != Sensing.FULL:
         doa, cell_sr = flattened(doa), 2 * _SAME_WAY_RAD * HORIZON_RAD
     same_way = (doa @ doa.T > np.cos(_SAME_WAY_RAD)) @ lone - lone
-    # The scattered ones weigh as the report does, or they would hide the habits of a stuck array.
-    same_way /= before[-1] + _EVEN_REPORTS * lone
+    # Where nearly all are repeats, the scattered ones weigh as little, or they would hide that habit.
+    same_way /= before[-1] + _EVEN_REPORTS * min(lone.mean() / _STUCK_SHARE, 1.0)
     density = np.maximum(same_way / cell_sr, 1 / (2 * np.pi * HORIZON_RAD))
     heard["sensing"] = sensing
     heard["chance_hz"] = rate_hz * np.where(aimed, density, 1.0)
