@@ -1,12 +1,14 @@
-"""The workers of a busy log read it from etcd's followers, and lose nothing with one of those."""
+"""etcd on a busy site: it goes first, and workers read from its followers and lose nothing with one."""
 
 import asyncio
 import contextlib
+import os
 import signal
 
 import pytest
 
 from bench.replicas import replicas
+from soundfix.cluster import children
 from soundfix.cluster.quorum import fan_out
 from soundfix.cluster.tasks import running
 from tests.support.cluster.logs import DEADLINE_S
@@ -52,3 +54,14 @@ def test_workers_share_the_followers_of_a_busy_log_and_outlast_one(tmp_path, mon
                 assert positions == list(range(first + 1, positions[-1] + 1))
 
     asyncio.run(test())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes a privilege")
+def test_every_thread_of_etcd_goes_before_the_node_s_other_work(tmp_path):
+    async def nicenesses():
+        async with replicas(tmp_path):
+            tasks = [task for pid in children.pids("etcd") for task in os.listdir(f"/proc/{pid}/task")]
+            return [os.getpriority(os.PRIO_PROCESS, int(task)) for task in tasks]
+
+    found = asyncio.run(nicenesses())
+    assert len(found) > 3 and max(found) < 0

@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import os
 import signal
+import struct
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable, Sequence
@@ -24,6 +25,9 @@ if os.getppid() == int(sys.argv[1]):
     os.execvp(sys.argv[4], sys.argv[4:])
 """
 _PR_SET_PDEATHSIG = 1
+_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}  # Most C libraries have no function for this call.
+_SCHED_ATTR = struct.Struct("=I12xi4xQ16x")  # Its size, the niceness and the slice. The policy is the usual.
+_SLICE_NS = 300_000
 # How often a child is checked for having ended: at first, and once it has shown that it is in no hurry.
 _POLL_S, _SLOWEST_POLL_S = 0.02, 0.25
 
@@ -66,6 +70,21 @@ def lower_priority(task: int, niceness: int) -> None:
     """Gives a thread, or a process's first, at least this niceness."""
     with contextlib.suppress(ProcessLookupError):
         os.setpriority(os.PRIO_PROCESS, task, max(niceness, os.getpriority(os.PRIO_PROCESS, task)))
+
+
+def run_promptly(pid: int, niceness: int) -> None:
+    """Has a new process's threads take a processor as soon as they wake, even on a full machine.
+
+    Linux from 6.12 lets a thread with a shorter slice go first, as long as it has had no more than its share.
+    A negative niceness enlarges that share, and takes a privilege or a `LimitNICE`.
+    """
+    with contextlib.suppress(OSError):  # It has just ended.
+        for task in map(int, os.listdir(f"/proc/{pid}/task")):
+            with contextlib.suppress(PermissionError):
+                os.setpriority(os.PRIO_PROCESS, task, niceness)
+            attributes = _SCHED_ATTR.pack(_SCHED_ATTR.size, os.getpriority(os.PRIO_PROCESS, task), _SLICE_NS)
+            if call := _SCHED_SETATTR.get(os.uname().machine):
+                ctypes.CDLL(None).syscall(call, task, attributes, 0)
 
 
 async def until_exit(

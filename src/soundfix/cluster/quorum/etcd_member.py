@@ -66,6 +66,8 @@ _GO_RUNTIME = {
 }
 # Go's monitor thread sleeps for 20 µs at a time whenever anything runs. That was a third of a member's CPU.
 _TIMER_SLACK_NS = 1_000_000
+# A write passes through many threads, each of which would wait its turn. On full machines it took 140 ms.
+_NICENESS = -15
 # The others do without a member that stands still, so there is no hurry to replace it.
 _STILL_LOOKS = 20
 _PAUSING_S = 0.002
@@ -344,6 +346,7 @@ class EtcdMember:
             stdin=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
         )
+        children.run_promptly(self._process.pid, _NICENESS)
         threading.Thread(target=_relay, args=[self._process.stderr], name="etcd-stderr", daemon=True).start()
 
     async def until_exit(self, rest: Rest) -> int:
