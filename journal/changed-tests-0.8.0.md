@@ -53,3 +53,17 @@ A reader who wrote none of them compared every line that these changes took out 
 | `test_paths` | `s3://` became a place for backups, so `sftp://` took its case. | It is as strict. `s3://` is still refused elsewhere, and makes no file. |
 | `test_sampling`, `test_tied_mending` | Each gained a test. | No old one asks for less. |
 | `test_compile`, `test_spare_cpus`, `test_returning_clients`, `test_section_tokens`, the tests of moved modules | Only names, hooks and set-up changed. | They are as strict. |
+
+## Spares, and the check of the promises
+
+A model that wrote none of these changes read each of them.
+
+| Test | The change | What the check found |
+|---|---|---|
+| `test_forks`, empty replicas beside a worker with a history | They founded a site once the worker had stopped. They must now go on waiting, with no member running, and found it after `--without w`. | It is stricter on loss, and keeps its earlier assertions. Founding with no command is given up on purpose, since the worker may have been a replica. |
+| `bench/promises`, the rules about each node at the end | They pass over a node that a `gone` fault has removed. | They are as strict. Only that fault excuses a node, and every survivor must still have every acknowledged report. What the gone node had answered is still judged. |
+| `bench/promises`, a gone node's own client | It needed only some prefix of the feed. | It was weaker, since an empty one passed. It now needs every line from up to 90 s before the node went. |
+| `bench/promises`, the fault `copy` | It replaces the last copy, and no longer merges into it. | It is as strict. A merged copy was no disk that a node had ever had. |
+| The recorder, no silent resends | Its HTTP library no longer sends a PUT again unrecorded. | It is as strict. The API lets a mark with no key act twice, so that alarm was false. But no resend of a change was then checked under faults, so one mark in four now has a key and is sent twice. |
+| `test_feed_stream`, clients that are behind | One read of the archive at once, where it allowed eight of memory. The test of a shared read moved to `test_catching_up_by_area`. | They are as strict. |
+| `test_warm_standbys`, `test_tail`, `cli/test_paths` | Each gained cases. One of `test_paths` went, since `s3://` is now a place for a backup. | The old cases have their old limits. |
