@@ -320,7 +320,8 @@ The Python client followed the feed, and a node was made to lag by stopping it f
 
 - **A renewed token was refused** by a paused or cut-off node, which judged its expiry without reading the log. That is mended.
 - **The mark** came twice, round another, when its front was killed. The recorder's HTTP library resends a PUT with no key and no word, which fits. That is now switched off.
-- **Stored, and yet refused.** If a token's limit narrows just after a diverted report is stored, the front has the request judged again, and the answer is a refusal. That befell a few reports, and is left so.
+- **Stored, and yet refused.** If a token's limit narrows just after a diverted report is stored, the front has the request judged again, and the answer is a refusal. That befell a few reports. A revocation did the same, with a 401, on every path.
+  Both are mended: the ledger's verdict stands, and a refusal leaves out any report that memory shows to be stored as that sender's.
 - **Open:** [arrays that report only noise were placed](bugs/noise-is-placed.md).
 - **Two of the bugs of `--broken` had decayed.** One crashed, and one replaced a method that requests no longer call. Both are caught again, as are a planted loss, a planted double, and a front that answers early.
   `GET /v1/reports` is all that the rule on doubles sees, so a copy that the export hid would show only in an event.

@@ -183,6 +183,42 @@ aiohttp, and one that has given up costs as much.
 | Opening the ledger at a restart | 1.8 s |
 | A summary of the whole site | 7 to 14 s, in the historian |
 
+## At the reserve's full rate
+
+On twelve machines, sealing and looking up repeats were a fifth of a node's samples, and held Python's lock. Each figure is of three runs of `bench.whole_node`, in turn, with the three rows side by side.
+
+| Cores of one node | e4f3a5b7 | After |
+|---|---|---|
+| Reserve, over TLS: the node's process | 0.68, 0.56, 0.63 | 0.46, 0.59, 0.48 |
+| With its front and helpers | 1.21, 1.00, 1.11 | 0.95, 1.08, 0.93 |
+| The process as gatherer, at half speed and doubled | 0.94, 0.88, 0.97 | 0.75, 0.87, 0.75 |
+| Province: all nodes, µs a report | 58, 59, 65 | 57, 66, 57 |
+| The reserve's node process, MB | 1,290 | 1,540 |
+
+**The aims were 0.35, 0.7 and 40 µs, and none is met.** In the second run afterwards the script fell behind, and the node refused requests until the end. The old code did the same once on a full machine.
+Why was not traced. A node of 130,000 arrays that was paused for 4 s of the site's time refused nothing 6 s later. The province's script has no look-ups, checkpoints or plans, so it shows little of this work.
+
+| Change | Gain by itself |
+|---|---|
+| A large site's sealer and two readers have processes from the start | That work was 24% of a real node's samples, and is now about 2%. Each process takes about 200 MB. |
+| A look-up unpacks only two columns, and no block whose late times cannot match | With the row above, look-ups fell from 8% of the nodes' samples to under 1% of their helpers'. |
+| Huge pages for each array's last reports | 78 ns a report for 190. Filling them first takes up to 2 s more of a virtual machine's CPU time. |
+| Busy rings keep their pages, and the cores' shared reports are such a ring | With the row above, 7 page faults a second for 8,500, at half speed. It takes 130 MB more for each. |
+| A line is read once for all of a node's cores | 0.017 of a core for about 0.03, with three cores |
+| A large site's searches wait for the historian | The first cut of a mapped reserve had taken the leader's node to 4.4 GB. The historian now needs that memory. |
+| Applying stops at 48 MB that the archive lacks, for 16 | At the reserve 16 MB is 2 s, which the slowest 1% of writes took. Not measured. |
+| The archivist gets its tables by a file in memory, with no copy of the ring and no unchanged checkpoints; a busy front does not wake the node | Not measured by themselves |
+
+| Not shipped | Why |
+|---|---|
+| Huge pages for the rings | One that the host has taken back costs 2 ms a MB, where small pages cost 0.6. |
+| Telling each observer only of its kinds of record | The four that would gain take about 1% of the loop. |
+| Keeping the last reports only of the arrays that a node hears | Every late report of a gateway that had moved would be looked up in the archive, just after a loss. |
+| Tokens and parsing in the front | Tokens are judged once for a connection. Parsing is 3% of the loop, and would only move. |
+| A cheaper archivist | It takes 0.16 of a core, and the sealer 0.03. Zstandard is a third, SQLite a seventh, and nothing else over a twentieth. |
+
+Half of what is left on the loop is the interpreter, with no line above 1%. One limit is near: a batch that has missed 524,288 touches is void, and the reserve makes that many in about 2 s.
+
 ## What stands in the way
 
 | Of a province node's 0.48 | Cores | Why it stays |
