@@ -111,7 +111,14 @@ Its cores took 98 µs a report, and the backfill 9.5. The aim was 75 and 10 on t
 | A busy part compares a settled event with its own view before it has the archive searched for copies | 7 searches in 90 s of a tape, for 136. They had been 56 to 65% of the province's backfill, and found nothing here. |
 | The backfill's process collects garbage less often | The collector had taken 76 ms of a look of 0.8 s. |
 
-**The sum was not measured live:** the machine was never quiet enough. By these rows the cores' aim is not met.
+| Live, in turn, on a full machine | Cores, µs a report | Backfill | Lines | Misses | Ghosts | Recall |
+|---|---|---|---|---|---|---|
+| Before | 89.8 | 7.5 | 191,556 | 0.29% | 0.30% | 99.89% |
+| After, with other changes made meanwhile | 83.0 | 9.3 | 140,369 | 0.36% | 0.30% | 99.88% |
+
+These are single runs, and the first setting has also given 98 and 9.5. **Neither aim is met:** the cores gain about 8%, and the backfill nothing that shows at this size.
+Misses are over all revisions, of which first ones are now a larger share. Another run of the second setting gave 84.1 and 9.9, but was late for its last 40 s, moved a part, and located only 97%.
+Other work shared its processors, which is the likely cause. Its logs were not kept.
 
 **Refinements.** The patch above changed when the locator revises, and so what it finds. This leaves the locator alone, but for a flag on a fix that only adds reports and bears out the last ellipse. In an undisturbed run first and final lines are the same, and corrections never wait.
 Waits of 0.3, 0.5, 0.75, 1 and 1.5 s would leave 2.81, 2.58, 2.39, 2.29 and 2.19 of 3.14 lines an event. Judging refinements in Python cost 1.3 µs a report, which was most of the gain.
@@ -139,4 +146,8 @@ Such a core read each of 41 half seconds of the feed by itself, and the index of
 | The same, in small steps | 0.44 | 0.16 |
 | The incidents of the last two minutes | 0.68 | 0.24 |
 
-So about 0.9 s should remain in the first step. In the same run a part was handed back to a node that lagged, and taken away again. No part now moves to such a node.
+So about 0.9 s should remain in the first step. At 200,000 arrays, on crowded machines, new holders were still silent for 4.6 s, about 3 s into their terms. That step has not been traced.
+A simulated takeover of a province's part reads no long span at once. On `fernmoor`, a young core that judged a steady saw did: it wants the last minute's events.
+The backfill took 11.5 µs a report in that run, and 17.5 in the earlier one. Searches for copies were still 54% of its samples: each unpacks the whole site's lines for its seconds, since the feed has no index by ground. A new core's first read does the same.
+
+In the run of 130,000, a part was handed back to a node that lagged, and taken away again. No part now moves to such a node.
