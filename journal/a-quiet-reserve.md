@@ -44,3 +44,8 @@ every process has tables of the whole site.
 
 **A first shot is no slower on the reserve than on a small site.** About two in five get a line within 2 s at every size, down to 1,500 arrays. These sites had heard no sound, so they
 had no headings, and each clock rested on one or two heartbeats. The slower shots mostly came after 5 s, which is when the estimator looks at them.
+
+## What the earlier receipts do to ellipses
+
+Three replays of `drop`, with 80 arrays in districts of 20, had 9 of 179, 11 of 258 and 0 of 111 lines miss with them (seeds 2, 11 and 12). Without them it was 8 of 182, 13 of 252
+and 0 of 111. Recall was the same, and the median semi-major within 1 m. So they change nothing measurable, but seed 2 has one more sound that misses, which takes it from 4.4 to 5.03%.
