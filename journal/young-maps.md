@@ -141,5 +141,7 @@ A quiet day of 800 arrays spent 21 of its 88 s on rival layouts. They mostly agr
 clocks take 12 s, joint fits 15, the site's chores and second looks 18, and nothing else over 6. The whole day gained little: side by side, it took 76 s at 02bb380f and 74 s now. We did not trace where the
 rest of the gain went. The target of 60 s is still missed.
 
-A later round took the same day of another seed from 123 to 109 CPU seconds, side by side on a loaded machine, with the same misses and ghosts. It tries a crew's orders only where a burst misfits or most hearers have rebooted,
-and has faster grids and covariances. The changes were not timed apart. At that ratio the day above takes about 65 s. What is left is flat: no line but the locator's takes 4%.
+Faster grids, covariances and table look-ups took a day of `forest` (800 arrays, seed 7101) from 141 to 132 CPU seconds, side by side on a loaded machine, with the same scores. They were not timed apart.
+At that ratio the day above takes about 69 s. To try a crew's orders only where a burst misfits or most hearers have rebooted made it 0.88 for 0.94. That was removed, since it raised a growing forest's misses from 4.4 to 5.0%.
+
+On that day only 80% of the shots came within 2 s, and 4.6% were published twice before a retraction. Most of the late ones are rounds of volleys, among arrays that have no headings yet.

@@ -82,15 +82,9 @@ class GroupFaults:
         are_shuffled = len(misfits) > (1 - options.whole_share) * len(burst.onsets)
         are_shuffled &= bool(np.isin(burst.onsets["array"], lately).sum() >= options.shortest_run)
 
-        # A crew that left a burst well explained has moved most of its hearers alike, or hardly any.
-        may_be_crew = is_lost or are_shuffled or hearers["disputed_m"].any()
-        may_be_crew |= np.isin(burst.onsets["array"], lately).mean() > 1 / 2
-
         def likeliest(tried: list[Burst]) -> Run | None:
             layouts = Layouts(belief, of_distinct_spots(tried), arrays, reboots, air.speed_mps)
-            return likeliest_run(
-                belief, layouts, reboots if may_be_crew else reboots[:0], are_shuffled, effort
-            )
+            return likeliest_run(belief, layouts, reboots, are_shuffled, effort)
 
         has_unplaced = not np.isin(
             np.intersect1d(misfits, belief.ties["array"]), belief.placements["array"]
