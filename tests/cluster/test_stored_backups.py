@@ -1,7 +1,9 @@
 """Backups in a folder and in a real S3 server: resumed, pruned, mended, restored, and made on schedule."""
 
+import errno
 import itertools
 import json
+import multiprocessing
 import os
 import shutil
 import time
@@ -9,6 +11,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from bench.ports import lay_out
@@ -213,6 +216,52 @@ def test_nothing_is_deleted_that_the_schedule_did_not_make(park, monkeypatch):
     assert "Restored 3600 reports" in park.restore(by_hand)
 
 
+def test_backups_on_a_disk_that_was_away_are_still_pruned(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    park = Park(tmp_path, {"to": disk}, [])
+    park.back_up(keep=1)
+    disk.rename(away := tmp_path / "away")
+    disk.mkdir()
+    park.back_up(keep=1)
+    shutil.rmtree(disk)
+    away.rename(disk)
+    add_reports(park.site / "n1", 1)
+    assert [park.back_up(keep=1)] == manifests(park.place)
+
+
+def test_a_full_place_takes_backups_again_once_fewer_are_kept(park, monkeypatch):
+    for _ in range(3):
+        add_reports(park.site / "n1", 1)
+        park.back_up()
+    room, kept = len(park.place.list("")), manifests(park.place)
+
+    def put(key, data):
+        if len(park.place.list("")) >= room:
+            raise OSError(errno.ENOSPC, "full")
+        park.spoil(key, data)
+
+    def try_keeping(keep):
+        backups, (ours, theirs) = load_settings(park.site / SETTINGS_FILE).backups, multiprocessing.Pipe()
+        folder, ids = park.folder / "upload", [*park.ids, "ffffffff"]
+        stored.store_and_prune(theirs, replace(backups, keep=keep), park.site, "n1", folder, ids)
+        return ours.recv()[2]
+
+    park.place.put = put
+    monkeypatch.setattr(stored, "open_place", lambda *_: park.place)
+    monkeypatch.setattr(stored, "use_spare_time", lambda: None)
+    add_reports(park.site / "n1", 1)
+    assert "full" in try_keeping(3) and "full" in try_keeping(3) and manifests(park.place) == kept
+    assert not try_keeping(1)
+    park.assert_restores_whole()
+
+
+def test_a_damaged_backup_that_would_stop_pruning_for_ever_is_named(park):
+    by_hand, park.ids = park.back_up(), []
+    park.spoil(by_hand, b"decayed")
+    with pytest.raises(OSError, match=f"{by_hand} is damaged"):
+        park.back_up()
+
+
 def test_a_site_and_its_restored_self_keep_their_own_backups_in_one_place(park):
     original = park.back_up(keep=1)
     park.restore()
@@ -295,3 +344,10 @@ def test_a_backup_that_neither_fails_nor_ends_becomes_overdue():
     day_s, progress = 86_400, Progress("", "n1", every_s=86_400, since_s=1e9, begun_s=1e9)
     assert not progress.problems(1e9 + 1.4 * day_s)
     assert [*progress.problems(1e9 + 1.6 * day_s)] == ["backup/overdue"]
+
+
+@pytest.mark.parametrize("field", ["newest_s", "retry_s"])
+def test_a_clock_that_was_ahead_does_not_put_off_the_next_backup(field):
+    progress = Progress("", "n1", every_s=86_400, since_s=1e9, **{field: 1e9 + 30})
+    assert not progress.is_due(1e9) and progress.is_due(1e9 + 86_430)
+    assert progress.is_due(1e9 - 365 * 86_400) and progress.is_overdue(1e9 - 365 * 86_400)

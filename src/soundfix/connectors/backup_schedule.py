@@ -53,8 +53,13 @@ class Progress(msgspec.Struct, frozen=True):
     num_failures: int = 0
     retry_s: float = 0.0
 
+    def is_due(self, now_s: float) -> bool:
+        """No wait is longer than the interval, so a time further off comes from a clock that was ahead."""
+        wait_s = (self.retry_s or self.newest_s + self.every_s) - now_s
+        return not 0 < wait_s <= self.every_s + _LATE_S
+
     def is_overdue(self, now_s: float) -> bool:
-        return now_s > (self.newest_s or self.since_s) + (1 + _LATE_SHARE) * self.every_s + _LATE_S
+        return abs(now_s - (self.newest_s or self.since_s)) > (1 + _LATE_SHARE) * self.every_s + _LATE_S
 
     def problems(self, now_s: float) -> dict[str, str]:
         """Return each in words, by its key."""
@@ -106,10 +111,8 @@ class BackupSchedule:
                 await asyncio.to_thread(shutil.rmtree, self._folder, ignore_errors=True)
             with contextlib.suppress(Unavailable):
                 if service.ready and self._turn(progress) == service.name:
-                    due_s = progress.retry_s or progress.newest_s + progress.every_s
-                    if service.now_s() >= due_s or progress != progress_of(
-                        service
-                    ):  # or the settings changed
+                    has_new_settings = progress != progress_of(service)
+                    if has_new_settings or progress.is_due(service.now_s()):
                         await self._try(backups)
 
     async def _forget(self) -> None:

@@ -67,14 +67,24 @@ def store_and_prune(
     use_spare_time()
     stored, cause, staged = None, "", folder / ids[-1]
     try:
-        if not staged.exists():
+        place = open_place(backups, site_dir)
+        if staged.exists():
+            _make_room(place, ids, backups.keep)
+        else:
             shutil.rmtree(folder, ignore_errors=True)
-        key = store_backup(place := open_place(backups, site_dir), site_dir, name, staged, ids[-1])
+        key = store_backup(place, site_dir, name, staged, ids[-1])
         stored = f"{place.url}/{key}"
         ids = prune(place, key, ids, backups.keep)
     except (OSError, InputError, ArchiveDamaged, sqlite3.Error) as error:
         cause = str(error)
     pipe.send((stored, ids, cause))
+
+
+def _make_room(place: Place, ids: Sequence[str], keep: int) -> None:
+    """Prune before another try, since a place that is full takes no backup until `keep` is lowered."""
+    with contextlib.suppress(OSError):  # A place that lets nothing be deleted must still get the backup.
+        if own := [each for each in _names(place.list("")) if each.id in ids]:
+            prune(place, own[-1].key, ids, keep)
 
 
 def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, backup_id: str) -> str:
@@ -140,7 +150,8 @@ def _read_segment(folders: Sequence[Path], segment: str, staged: Path) -> bytes:
 def prune(place: Place, newest: str, own_ids: Sequence[str], keep: int) -> list[str]:
     """Delete all but the last `keep` sound backups that have these ids, and return the ids that are left.
 
-    Then delete the pieces that no backup needs, whoever made it.
+    Then delete the pieces that no backup needs, whoever made it. The id of a backup that is not there is
+    left, since it may be on a disk that will come back.
     """
     listed = place.list(history := newest.rpartition("/")[0] + "/")
     names = [each for each in _names(listed) if each.history == history]
@@ -158,7 +169,10 @@ def prune(place: Place, newest: str, own_ids: Sequence[str], keep: int) -> list[
             is_spare = _PIECE.fullmatch(piece := key.removeprefix(history)) and piece not in needed
             if is_spare and (piece in freed or found.written_s < before_s):
                 place.delete(key)
-    return [each.id for each in own if each.key in manifests]
+    elif stuck := [each.key for each in names if each not in own and not manifests[each.key]]:
+        raise OSError(f"{place.url}/{stuck[0]} is damaged, and may need any piece: delete it")
+    deleted = {each.id for each in own} - {each.id for each in own if each.key in manifests}
+    return [each for each in own_ids if each not in deleted]
 
 
 def fetch_backup(place: Place, key: str | None, folder: Path) -> tuple[str, Path]:
