@@ -6,8 +6,8 @@ from typing import Any
 
 import click
 
-from soundfix.cluster.files.settings import NOT_A_PATH
 from soundfix.cluster.files.tls import client_context
+from soundfix.formats.text import NOT_A_PATH
 from soundfix.model.errors import InputError
 
 

@@ -2,11 +2,14 @@
 
 import io
 import json
+import re
 from collections.abc import Iterator
 from typing import BinaryIO
 
 from soundfix.model.errors import InputError
 
+NOT_A_PATH = re.compile(r"[\w+.@-]+(?:(?<!\d):|:(?!\d))")
+"""The start of an address. A colon between digits is that of a time of day."""
 _START_BYTES = 16
 
 

@@ -15,6 +15,7 @@ from msgspec import Meta, field
 
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.districts.options import DistrictOptions
+from soundfix.formats.text import NOT_A_PATH
 from soundfix.model.errors import InputError
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.feed.incidents import ALERT_KINDS
@@ -25,8 +26,6 @@ WAITING_FILE = "restored/settings.msgpack"
 """What a restore has brought to a folder that has no nodes yet."""
 LOOPBACK = "127.0.0.1"
 S3 = "s3://"
-NOT_A_PATH = re.compile(r"[\w+.@-]+(?:(?<!\d):|:(?!\d))")
-"""The start of an address. A colon between digits is that of a time of day."""
 HTTPS_FILES = ("https.pem", "https.key")
 """Where a new site keeps the certificate and the key that it is given."""
 
