@@ -102,7 +102,10 @@ class Layout:
         for _ in range(0 if by_places else _SMOOTHING_STEPS):
             piece[arrays] = self._graph.voted(piece)[arrays]
         piece = self._graph.spread(piece, within, _SPREAD_STEPS)
-        return (piece if by_places else self._graph.without_exclaves(piece, self._groups[0]))[arrays]
+        # With no hints, true borders too have few edges.
+        if not by_places and np.median(self._graph.hints) != NO_LABEL:
+            piece = self._graph.without_exclaves(piece, self._groups[0])
+        return piece[arrays]
 
     def _by_places(self, arrays: Ints, share: float) -> Ints:
         return across_shortest_cut(self._points_m[arrays], share)
