@@ -31,7 +31,9 @@ boto3 is the library, since it takes an explicit key and has a hook by which to 
   later ones of a cloned machine, which has the same floor.
 - Backups are ordered by their position in the log, and not by any clock.
 - A piece goes once no manifest in the folder lists it. One that no manifest ever listed gets a day, since an upload may be going on.
-  While a manifest is unreadable, no piece goes.
+  While a manifest is unreadable, no piece goes. If it is not the schedule's own, that is shown as a problem.
+- A try that follows a failure prunes first, or a full place could never be emptied. An id stays in the log until its backup is
+  deleted, since that may be on a disk that is away.
 
 ## Damage
 

@@ -90,6 +90,7 @@ has the limits of the design, of which some are here too because they have such 
 | On a busy site, a shot that cannot be located may get no `delayed` line while other shots are located within 2 km of its arrays, or anywhere if the map has not placed those. That is the rule where they are over 40. | `site/test_shots_among_many.py::test_it_gets_a_delayed_line` |
 | On a new quiet site, saws within about 250 m of each other can share lines that lie between them. Most of those say `several`. | None |
 | On a new quiet site, a shot that is [fired while a saw runs](running-saw-hides-a-shot.md) may get only a `delayed` line. With no map, about one in 50 gets no line, as when only four or five arrays hear it, or it is fired beside the saw itself. Detectors that often call a saw a shot give up to one saw in three a false `delayed` gunshot, if their directions are poor. | `site/test_shot_beside_saw.py::test_a_faint_shot_at_the_saw_itself_gets_a_line`<br>`site/test_shot_beside_saw.py::test_each_shot_gets_a_line_among_more_reports_of_saws_than_a_quiet_site_has` |
+| `soundfix detect` also reports a shot's rumble as a lasting sound, if that goes on for a second. Those reports can take the places of the shot's own, which is then `other` or is lost, and alerts nobody. That happened to 2 to 5% of such shots in test worlds, and to one of 20 rendered forest clips. Dropping those reports in a replay won that shot, but lost two others. | `locate/test_mistaken_sounds.py::test_a_shot_is_located_though_its_rumble_is_reported_as_a_lasting_sound` |
 | On a tied map that has heard only a few shots, up to about 4% of [a saw's lines](saw-timers-pass-for-bangs.md) miss. | None |
 | On a new quiet site, [automatic fire](automatic-fire-drowns-itself.md) gives positions for anything from one of its rounds to all, with ellipses of 60 to 290 m. The other rounds share one `delayed` event, but about one round in 40 is in no line of its own, and for one in 200 its burst has too few events and no `delayed` one. Up to one shot in 25 is doubled if fire by hand is as quick. A burst of 30 rounds takes the locator about 6 s. About one burst in 30 gets only a `delayed` line, and two such can degrade a right map. | `locate/test_rapid_fire.py::test_so_has_each_of_a_faster_burst` |
 | On a quiet site whose detectors are deaf for a second after a report, about one shot in ten of a [quick volley](deaf-volley-is-merged.md) gets no position, and one in 25 no line. Before those arrays have shared another sound, two of its shots may also be merged. | `site/test_deaf_volleys.py::test_two_shots_stay_two`<br>`site/test_deaf_volleys.py::test_a_shot_that_only_the_far_arrays_were_awake_for_is_located` |

@@ -8,7 +8,7 @@ from soundfix.model.location import SIGMAS_95
 from soundfix.model.report import OTHER_KIND
 from tests.support.locate.coincidences import QUIET, located
 from tests.support.locate.crowds import CAMP_M, SITE, camp, runs
-from tests.support.locate.forest import drone, hear, numbered, play, sigmas2, standing
+from tests.support.locate.forest import GUNSHOT, drone, hear, numbered, play, sigmas2, standing
 from tests.support.locate.volleys import TOWN, volley
 from tests.support.open_bugs import open_bug
 from tests.support.site.stage import GROVE
@@ -25,6 +25,30 @@ def test_a_saw_that_runs_inside_a_busy_camp_is_located():
     bangs = camp(60)
     bangs["kind"] = OTHER_KIND
     assert runs(standing(play(Locator(SITE), numbered(bangs, drone(SITE, CAMP_M, 15, 60)))))
+
+
+def shot_is_located(seed, num_rumbles):
+    """Two of its 14 hearers mistake its kind, and the nearest also report its rumble as a lasting sound."""
+    rng = np.random.default_rng(seed)
+    shot = hear(QUIET, *rng.uniform(-300, 300, 2), 60.0, 14)
+    rumbles = shot[:num_rumbles].copy()
+    shot["kind"][rng.choice(14, 2, replace=False)] = rumbles["kind"] = OTHER_KIND
+    shot["level_db"], shot["duration_s"], rumbles["level_db"], rumbles["duration_s"] = 100, 0.06, 73, 1.0
+    later_s = rng.uniform(-0.15, 0.15, num_rumbles)
+    rumbles["array_time_s"] += later_s
+    rumbles["received_s"] += later_s + 0.5
+    shot["received_s"] += 0.64
+    return any(each.kind == GUNSHOT for each in standing(play(Locator(QUIET), numbered(shot, rumbles))))
+
+
+def test_a_shot_is_located_though_two_hearers_mistake_its_kind():
+    assert all(shot_is_located(seed, 0) for seed in range(60))
+
+
+@open_bug("The rumble's reports come first, pass for onsets, and take the shot's places in its track")
+@pytest.mark.parametrize("num_rumbles", [7, 14])
+def test_a_shot_is_located_though_its_rumble_is_reported_as_a_lasting_sound(num_rumbles):
+    assert all(shot_is_located(seed, num_rumbles) for seed in range(60))
 
 
 @pytest.mark.parametrize("seed", [4, 113, 353])
