@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import json
 import multiprocessing
+import re
 import time
 import zlib
 from array import array
@@ -24,6 +25,7 @@ from soundfix.client import Client
 from soundfix.model.location import Location, RegionState
 from soundfix.simulator.folder import ties_csv, write_world
 
+_NO_REPORT_S = 12.0
 SETTLE_S = 25.0  # after the last sound, for its late reports and final revision
 AREA_M = 2000.0
 CLIENTS_PER_PROCESS = 500
@@ -164,6 +166,17 @@ def keys_of(name_checksums, boots, seqs, times_s):
     for column in (name_checksums, boots, seqs):
         key = key * np.uint64(0x9E3779B97F4A7C15) + np.array(column, np.uint64)
     return key
+
+
+async def until_no_report_comes(site):
+    """Gateways that were refused may still be sending. Their reports would be counted as not stored."""
+    async with site.client(1) as client:
+        before, stored = -1.0, 0.0
+        while stored > before:
+            await asyncio.sleep(_NO_REPORT_S * (before >= 0))
+            metrics = b"".join([piece async for piece in client.download("/metrics")])
+            before, stored = stored, float(re.search(rb"\nsoundfix_stored_reports (\S+)", metrics)[1])
+        print(f"The site has stored {stored:,.0f} reports", flush=True)
 
 
 async def stored_keys(site, number, span_s):

@@ -67,6 +67,7 @@ def follow(site, stage, num_clients, folder, num_jobs):
         hearing = [pool.submit(jobs.do, Worker.hear, each) for each in range(Districts(stage).count)]
         packing = pack_reels(pool, following[0], folder)
         following[0].result()
+        record.run(None, record.until_no_report_comes, site)
         edges_s = np.append(np.arange(stage.start_unix_s - 1, until_s, EXPORT_S), time.time()).tolist()
         exports = [clients.submit(export, site, *each, folder) for each in enumerate(pairwise(edges_s))]
         (folder / "result/regions.jsonl").write_bytes(b"".join(job.result() for job in packing))

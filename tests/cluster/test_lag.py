@@ -101,3 +101,11 @@ def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, 
         delay_log(cluster, slow := cluster.leader(), 0.18)
         cluster.until(lambda: cluster.leader() not in (slow, None), limit_s=6)
         assert [node.name for node in cluster.leader().service.health() if node.lagging] == [slow.name]
+
+
+@pytest.mark.parametrize(("slow_s", "lagging"), [(0.8, []), (2.0, ["n3"])])
+def test_a_node_that_is_seconds_late_sheds_its_clients_though_the_others_are_busy(nodes, slow_s, lagging):
+    for lag in nodes.lags.values():
+        lag.pause_s = 0.02
+    nodes.run(15, lambda name: slow_s if name == "n3" else 0.2)
+    assert nodes.lagging() == lagging and nodes.lags["n3"].sheds_clients(nodes.now_s) == bool(lagging)
