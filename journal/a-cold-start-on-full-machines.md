@@ -88,12 +88,11 @@ That run already had the earlier screens below, and reached 88.7% at 345 s. On t
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The second screen began at 140 s, and was in force at 204 s. | 40% of the districts have heard enough by 150 s. | The screens run at 15 and 34 reports. The cut came at about 150 s on the six machines. |
+| The second screen began at 140 s, and was in force at 204 s. | 40% of the districts have heard enough by 150 s. | From 55 and 110 s on, the screens run at 15 and 34 reports. The cut came at about 150 s on the six machines. |
 | Two more screens ran while the districts were linking. | All screens took 693 CPU seconds, and all districts' rounds 1,954. | While the site starts, a screen waits twelve times as long as the last one took, unless 2% of the arrays have no home. |
 | Mapped districts gave way only to two needier ones. | A node's last district took 160 s over 49 CPU seconds. | On a node with over four, one is enough. |
 | Districts were kept to two processors of four. | On the six machines they had 0.9 to 1.9 cores, while 10 to 29% was idle. Live work wakes on any processor, so they got the idle time of two. | A district that lacks half its map may use them all, unless the node lags or its cores wait as long as they run. |
 | Cores loaded their code after the cut. | Half of the parts had no holder for 5 to 10 s, and some standbys no core for a minute. | They load before it. |
-| A first map hid ground that bends by over 10 m. Confirmed arrays may bend by 25 m, but were confirmed only after the gate. | One district showed 79% of its arrays, and 93% after a pass that cost 15 CPU seconds. | The gate is asked again. That district showed 90% at once, and another 95% for 93%. |
 
 | Screens at so many reports; three provinces | The second begins | Largest radius, km | Arrays within 400 m that are read, % |
 |---|---|---|---|
@@ -105,10 +104,12 @@ That run already had the earlier screens below, and reached 88.7% at 345 s. On t
 
 A radius of over 10 km is a district in pieces, which one to four false edges hold together. Counting weak borders as long in the layout made that no better.
 At 26 reports the small sites' margins had only 56 to 73% of the near arrays. Neither more partners nor a third edge mends that at a fair price, since whole stretches of a border have no edge yet.
+A noisy province (seed 7331, 59,000 reports a second) reached 34 reports at 78 s, largely with false ones. Its margins had 46%, and 60% at 42 reports. So the lower counts hold only late.
 A cut at 100 s would also end no sooner, since a third of the districts wait until 200 s for their quiet ground.
 
 | Tried, or suspected | Result |
 |---|---|
+| Ask the gate again once a first map's arrays are confirmed, since those may bend by 25 m and not 10 | One district then showed 90% of its arrays for 79%, a pass sooner. **Taken back:** of 24 districts of a noisy province one was bent, and had 96 arrays over 50 m out, for 34. |
 | Link at 170 s at the latest | Six quiet districts' first maps had 84 to 89% of their arrays. At 200 s the linker alone has 91 to 99% of each of 32. |
 | That reading the site's past is the largest cost | It was so only in a profile of the seconds after the cut. Unpacking takes 0.11 to 0.19 µs a report, and all reading was 7% of the districts' time. Picking rows from a block's planes saves at most 30%. |
 | That reading grows with the site after the cut | A district touches 3.4 tiles of each write at 65,000 arrays, and 4.2 at 260,000. That is about 20 times its own reports at either size. |
@@ -119,6 +120,9 @@ A screen had at most sixteen searches, so each grew with the site. Now each has 
 Stitching 130 districts takes 1.6 s.
 
 ## What stands in the way
+
+That noisy province was run on the 32 cores with the early counts and the second look at the gate. Every district waited until 200 s, and first maps had about 83% of their arrays, so 81% were in one frame at 348 s.
+It had 0.81% twins, and 14 arrays wrongly `calibrated`. By itself, one of its districts shows a bent first map for about 25 s, with or without that second look.
 
 A district stays where it was first put. If its machine turns slow during the cold start, the whole site's map waits for it.
 

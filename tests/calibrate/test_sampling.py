@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.stage_options import GATE, SAMPLING
+from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.sampling import useful_sample
 from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import ClockIndex, Reason
@@ -41,16 +41,6 @@ def test_so_does_a_small_map():
     assert len(calibrated(shown[0])) > 75
     whole = next(number for number, each in enumerate(shown) if len(calibrated(each)) > 190)
     assert all(np.abs(errors_m(world, each, scaled=True)).max() < 25 for each in shown[: whole + 1])
-
-
-def test_a_first_map_shows_what_it_has_confirmed_on_ground_too_loose_for_a_provisional_place(
-    large, monkeypatch
-):
-    monkeypatch.setitem(vars(GATE), "shown_bending_m", 0.1)
-    monkeypatch.setitem(vars(GATE), "shown_bending_share", 1e-5)
-    world = make_world("fernmoor", 3, num_arrays=200, duration_s=100.0)
-    first = Drive(world).until(110).epochs[0][1]
-    assert len(calibrated(first)) > 200 / 2 and np.abs(errors_m(world, first, scaled=True)).max() < 25
 
 
 def with_a_quiet_side(until_s):

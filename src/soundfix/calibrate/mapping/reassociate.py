@@ -16,7 +16,7 @@ from soundfix.calibrate.mapping.refine import Refiner, Step
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
-from soundfix.calibrate.state.gate import CONFIRMING_SPOTS, admit, confirm
+from soundfix.calibrate.state.gate import confirm
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sampling import (
     is_large,
@@ -223,19 +223,6 @@ class Reassociator:
         reports = self._intake.of(working_map.frame_of_arrays() == frame, first_id)
         trial = try_on_plain_sounds(reports, SAMPLING.confirming_reports, working_map, effort)
         confirm(working_map, rows := np.flatnonzero(~trial.is_refuted), trial.num_spots[rows])
-        # The solve judged their bending as that of provisional placements, and the next is a pass away.
-        placements = working_map.placements
-        is_loose = working_map.arrays["refusal"][placements["array"]] == Refusal.LOOSE_MAP
-        is_loose &= (working_map.frame_of_placements() == frame) & ~placements["shown"]
-        if len(rows := np.flatnonzero(is_loose & ~placements["provisional"] & ~trial.is_refuted)):
-            checked = trial.num_spots[rows] >= CONFIRMING_SPOTS
-            admit(
-                working_map,
-                rows,
-                np.ones(len(rows), bool),
-                placements["bending_covariance_m2"][rows],
-                checked,
-            )
         # A blundered fix still fits the sounds from its sides. Its review seeks the right place nearby.
         rows = np.flatnonzero(trial.is_refuted & working_map.placements["provisional"])
         working_map.show(rows, np.zeros(len(rows), bool), np.full(len(rows), Refusal.UNHEARD))
