@@ -48,6 +48,7 @@ has the limits of the design, of which some are here too because they have such 
 | If a crew moves a single row of arrays on by one spot each, or reboots none of them, shots can fit the old map. They are then put one spot out, with narrow ellipses. | `site/test_lost_sounds.py::test_an_ellipse_holds_its_shot_though_each_hearer_has_moved_on_by_one_spot` |
 | A map from ties needs two shared sounds to learn that a link [has always been slower](steady-slower-link-is-not-learned.md), and learns no delay of 6 s or more. Until then shots may be published twice, or dated late beyond their bounds. Such lines say `may_repeat` and `steady_link_assumed`. | `calibrate/test_tied_clocks.py::test_sounds_show_a_link_that_has_always_been_seven_seconds_slower` |
 | After a busy spell, a quiet site's ellipses are little more than the fixes' shared bias allows for. In one test world, where that was about 7 m, 6 of 46 lines missed. A large map that [starts from fixes](../starting-a-busy-site-from-fixes.md) had one array of 2,800 placed 161 m out for at least 25 s. | None. No sound shows a bias that all fixes share. The large map has no quick test. |
+| If a row of a surveyed site's arrays is moved 300 m and given dated ties, the ellipses of its earlier shots grow from 14 m to about 490 m. In 3 live runs of 8, one shot of 28 was also solved again, and moved 210 m within its ellipse. | None. It was seen only live, and is not traced. |
 | An error of far over 60 m in one of only [two ties](r30-few-ties.md) goes unseen. | `calibrate/test_georeference.py::test_ellipses_cover_a_wrong_tie_that_is_not_set_aside` |
 | A clock's step of 5 ms is followed, but [not recorded](r34-r38-slight-and-fresh-changes.md). It is 1.7 m of path. | `calibrate/test_limits.py::test_a_clock_step_of_5_ms_is_recorded` |
 | A few worlds [break a target that release 0.4.0 met](five-worlds-worse-than-0.4.0.md). | `calibrate/test_limits.py::test_a_world_that_release_0_4_0_got_right_is_still_right` |
@@ -132,6 +133,7 @@ has the limits of the design, of which some are here too because they have such 
 
 | What happens | Expected failure |
 |---|---|
+| If every replica of a stopped site gets a new address, and their logs end differently, only the newest names the way on. The others say that replicas with newer logs go first. | None |
 | A core that loops without end stalls its ground for 1 s, or 2 s on a site of several parts. | None |
 | A busy node can pass for a slow link, and etcd's members can then [restart together](../timeouts.md) just after an election. This was found in the code, and has not been seen in a run. | None |
 | A part that loses both its holder and its standby stalls for up to 5 s. On machines that are over 60% full, a second loss within 30 s of the first stalls its parts 3 s longer. | None |
