@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from soundfix.districts.cutting import screening
+from soundfix.districts.cutting import pool, screening
 from soundfix.districts.cutting.graph import EDGE, NO_LABEL, Found, Graph
 from soundfix.districts.cutting.layout import Layout
 from soundfix.districts.cutting.planner import SitePlanner
@@ -74,6 +74,12 @@ def test_no_search_of_a_vast_site_grows_with_it(park, monkeypatch):
     monkeypatch.setattr(screening, "_ARRAYS_A_SEARCH", NUM_ARRAYS // 50)
     assert_well_cut(last_plan(park, 110, run_searches=noting), park)
     assert sizes[0] < NUM_ARRAYS / 16 + 2 * screening._ARRAYS_A_SEARCH
+
+
+def test_a_vast_site_is_not_cut_on_early_counts_which_may_be_of_false_reports(park, monkeypatch):
+    monkeypatch.setattr(pool, "_VAST_ARRAYS", NUM_ARRAYS // 2)
+    cut_s = min(now_s for now_s, plan in plans_of(park, 140).items() if now_s and plan.margins)
+    assert cut_s >= 125
 
 
 def test_a_starting_sites_first_margins_cover_most_borders_and_do_not_grow(park):

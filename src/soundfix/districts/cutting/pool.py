@@ -21,7 +21,9 @@ from soundfix.model.tables import widened
 # that is left out of the first cut makes the districts ragged, and they could not map it any sooner.
 _FIRST_REPORTS = 20, 42  # The first screen only shows the second which gateways to compare.
 # Fewer will do after these times. A count that is reached sooner may be of a noisy site's false reports.
-_LATE_FIRST_REPORTS, _LATE_S = (15, 34), (55.0, 110.0)
+_LATE_FIRST_REPORTS, _LATE_S = (15, 34), (60.0, 125.0)
+# A site of more arrays always waits until then. It has so many borders that a screen before would miss some.
+_VAST_ARRAYS = 30_000
 _FIRST_UNHINTED_REPORTS = 38
 _FIRST_WAIT_S = 140.0
 _FEWEST_REPORTS = 12  # An array with fewer seldom shows an edge.
@@ -102,8 +104,10 @@ class Pool:
         due = ~settled & (counts >= np.maximum(_FEWEST_REPORTS, growth * rows["screened_at"]))
         if self.is_young(now_s):
             is_hinted, turn = np.median(hints) != NO_LABEL, min(self.num_screens, 1)
-            hinted = _LATE_FIRST_REPORTS if now_s >= self._began_s + _LATE_S[turn] else _FIRST_REPORTS
+            is_late = now_s >= self._began_s + _LATE_S[turn]
+            hinted = _LATE_FIRST_REPORTS if is_late else _FIRST_REPORTS
             first = hinted[turn] if is_hinted else _FIRST_UNHINTED_REPORTS
+            due &= is_late or not is_hinted or len(counts) <= _VAST_ARRAYS
             due &= is_apart & (np.quantile(counts, 0.25) >= first)
         if not due.any() or now_s < self._screened_s + _LEAST_WAIT_S:
             return 0.0
