@@ -88,7 +88,7 @@ That run already had the earlier screens below, and reached 88.7% at 345 s. On t
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The second screen began at 140 s, and was in force at 204 s. | 40% of the districts have heard enough by 150 s. | From 55 and 110 s on, the screens run at 15 and 34 reports. The cut came at about 150 s on the six machines. |
+| The second screen began at 140 s, and was in force at 204 s. | 40% of the districts have heard enough by 150 s. | From 60 and 125 s on, the screens run at 15 and 34 reports. The cut came at about 150 s on the six machines. |
 | Two more screens ran while the districts were linking. | All screens took 693 CPU seconds, and all districts' rounds 1,954. | While the site starts, a screen waits twelve times as long as the last one took, unless 2% of the arrays have no home. |
 | Mapped districts gave way only to two needier ones. | A node's last district took 160 s over 49 CPU seconds. | On a node with over four, one is enough. |
 | Districts were kept to two processors of four. | On the six machines they had 0.9 to 1.9 cores, while 10 to 29% was idle. Live work wakes on any processor, so they got the idle time of two. | A district that lacks half its map may use them all, unless the node lags or its cores wait as long as they run. |
@@ -104,7 +104,8 @@ That run already had the earlier screens below, and reached 88.7% at 345 s. On t
 
 A radius of over 10 km is a district in pieces, which one to four false edges hold together. Counting weak borders as long in the layout made that no better.
 At 26 reports the small sites' margins had only 56 to 73% of the near arrays. Neither more partners nor a third edge mends that at a fair price, since whole stretches of a border have no edge yet.
-A noisy province (seed 7331, 59,000 reports a second) reached 34 reports at 78 s, largely with false ones. Its margins had 46%, and 60% at 42 reports. So the lower counts hold only late.
+A noisy province (seed 7331, 59,000 reports a second) reached 34 reports at 78 s, largely with false ones. Its margins had 46%, 60% at 96 s, and 69% at 130 s. On the six machines another such seed, 7406, was cut at 90 s and stayed in six frames, with 49% in the largest.
+So the lower counts hold only late, and a site of over 30,000 arrays always waits until then. That rule was checked only by the plan that it makes.
 A cut at 100 s would also end no sooner, since a third of the districts wait until 200 s for their quiet ground.
 
 | Tried, or suspected | Result |

@@ -32,6 +32,7 @@ has the limits of the design, of which some are here too because they have such 
 | Districts that touch with no margin between them each publish the sounds there, until the copies are retracted. A province's cold start had left 0.04% of its sounds doubled when two thirds of it were mapped, and one from fixes 0.2%. | `districts/test_mended_borders.py::test_districts_that_touch_with_no_margin_double_no_sound` |
 | Parts with a [thin margin](thin-margins-leave-twins.md) do the same until it widens. Cold starts of 600 arrays in seven parts had up to 0.5% of their sounds doubled 40 s after the last report. | `site/test_thin_margins.py::test_a_margin_that_is_still_thin_doubles_no_sound` |
 | On busy machines, a part may skip reports after a fault, which leaves its regions `degraded` for 30 s. That was [2% of the time](standby-skip-degrades-regions.md) in one run. Earlier runs had 10 to 22%, which is not fully explained. | None. It takes an overloaded machine, and the mark was true in the run that was traced. |
+| In a noisy province's cold start, one district of 24 [showed a bent first map](../a-cold-start-on-full-machines.md#what-stands-in-the-way) for about 25 s, with 34 `calibrated` arrays over 50 m out. | None: it is known only on a whole province, seed 7331. |
 | A bent first map can swing a neighbouring district by over a kilometre. So districts that hang on one young map, with no tie of their own, have ellipses that wide for up to four minutes. A bend that lasts longer is not allowed for. | `districts/test_stitcher.py::test_ellipses_hold_beyond_a_map_that_stays_bent` |
 | If most detectors fire twice at one gap, on gunshots only and at the same level, up to 8% of sounds stand twice. After a power cut, a rifle shot may rarely stand twice, in one incident. | `locate/test_retriggers.py::test_no_shot_stands_twice_if_most_detectors_fire_twice_on_shots_alone` |
 | On a quiet site, detectors that fire twice give a second event for [up to two shots in five](retriggers-on-a-new-map.md). Nearly all of those say `may_repeat`. | `locate/test_retriggers.py::test_a_slow_retrigger_doubles_none_of_a_site_s_first_shots` |
