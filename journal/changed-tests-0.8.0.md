@@ -51,7 +51,7 @@ A reader who wrote none of them compared every line that these changes took out 
 | `test_feed_stream`, taking turns | It asks for one read of the archive at once, where it allowed eight of memory. | It is as strict for the archive. `test_returning_clients` limits the share of the loop. |
 | `test_feed_stream`, clients of areas | It moved to `test_catching_up_by_area`. | It still asks for each client's exact lines, and that none is read twice. |
 | `test_paths` | `s3://` became a place for backups, so `sftp://` took its case. | It is as strict. `s3://` is still refused elsewhere, and makes no file. |
-| `test_sampling`, `test_tied_mending` | Each gained a test. | No old one asks for less. |
+| `test_sampling`, `test_tied_mending` | Each gained a test. The first lost it again, with the change that it tested. | No old one asks for less. |
 | `test_compile`, `test_spare_cpus`, `test_returning_clients`, `test_section_tokens`, the tests of moved modules | Only names, hooks and set-up changed. | They are as strict. |
 
 ## Spares, and the check of the promises
