@@ -333,3 +333,50 @@ The Python client followed the feed, and a node was made to lag by stopping it f
 The check ran again on e6dce2a6, on one node, on three and on six parts, with 405,699 reports and 37 faults. No acknowledged report was lost or doubled, and no line was missed or repeated.
 It found that a connection which the front lent while its node replaced its service got 503 for minutes. That is mended, with a test, but the mend has had no live run.
 On a shared machine, restarts took up to 11.7 s. The six parts had 4.4% of their sounds late, missed the target for ellipses' size, and took 323 s from cold, none of which was traced.
+
+### An hour with no operator
+
+A model that wrote none of the code drew the seeds, 15497 for three nodes and 50379 for seven, and ran each once on 2eca92ea:
+
+```sh
+unshare --net --mount python -m bench.promises.local OUT grove --apart --nodes N --draw SEED \
+    --duration 3600 --backlog 300 --clients 10 --take-vote-after 60
+```
+
+Both ran at once, on cores that they shared with each other and with other tests. The load on 32 cores was 3 to 107, and 50 at the median.
+[The manual](../docs/results.md#under-faults) has the shares. All 24 rules of safety held. Each run left two sounds unlocated, at the same moments, though the faults differed.
+Each spare began to join 3 to 5 s after a vote was taken. This is all the time in which no report was taken, though no fault then kept a majority down:
+
+| Cause | Three nodes | Seven nodes |
+|---|---|---|
+| Nodes were starting after a power cut, or after a kill of one of the last two. | 284 s; 9.3 s at the median, 18.9 s at most | 308 s; 11.8 s at the median, 43.7 s at most |
+| The last two found each other again after a cut or a pause. | 50 s; 5.0 s at most | None |
+| The etcd of one of the last two was killed, and started again. | 16 s; 3.0 s at most | None |
+| One member was paused while another's node was still starting. | 2.5 s | None |
+
+- **The 43.7 s.** A power cut emptied n5's disk. n1 had led, and was slow to start, so the site served again only after 21 s. A second later n1 was killed and wiped. Three sound replicas ran,
+  but one had yet to start its member, so they waited for n1 to answer. That is the known wait for a replica that dies as another restarts.
+- **Starting is the largest cost that is left.** It took 8 s even at a load of 3, and twice 17 to 19 s at a load of under 21. Most of it comes before a node starts its etcd.
+  We guessed at the reading of etcd's log, but one pass over it takes 0.2 s. The cause was not found.
+- **The bound on stalls means little on `grove`,** which has silences of 2.3 s of its own. Both runs showed those at the same moments.
+- **The draw is kind in two ways.** Its faults do not overlap, and it leaves calm after a machine goes. The vote was taken after 60 s, and not the default 600.
+
+### The paths of a large site, and overlapping faults
+
+No run of the check had reached what a node does only on a large site, so `--as-large` now lowers those thresholds. The gateway also resends old batches, filtered clients keep going away, and marks are resent with a key.
+A resent batch could hide its own loss, but that is one in 400. These runs were on commits from 2eca92ea to 6edea245, and none broke a rule of safety.
+
+| Site | What it met | Reports | Faults |
+|---|---|---|---|
+| Seven nodes, as large | Helpers killed and paused; spares reading from paused followers; a spare that fetched nine evicted segments, and then took a dead replica's place | 143,914 | 15 |
+| Three replicas and a spare, as large | A second fault 10 to 24 s after the first, with votes taken after 10 s | 42,027 | 19 |
+| Three nodes, as large, twice | Two faults at once, with empty, old and damaged disks; a slow disk | 297,893 | 21 |
+| One node, as large | Its helpers killed and paused | 90,108 | 9 |
+| Several parts and districts | Their holders killed, paused and wiped | 359,074 | 9 |
+| The runbook | Three replicas to five and back, and two restores | 104,054 | 13 |
+
+Three times the second fault came before the spare had its vote. The site then stopped until a node returned, for 9 to 17 s, and needed no command.
+Reading the code of the boxes, the helpers, the followers and the spares found no defect. Nor did 40 seeds of `test_resuming_at_random`, which does catch a planted error of one line.
+Not tried: partitions into two groups, snapshots of whole disks, and `cut_site`.
+
+The last three runs, on b923d203, are in the manual. In that of 13 parts, ten sounds from round the last kill of all nodes had no line when the record ended, about 30 s after the site was back.
