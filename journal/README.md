@@ -87,6 +87,7 @@ index, which begins with those that are open.
 - [Saying `healthy` and `calibrated` only on evidence](evidence-for-states.md)
 - [Evidence that can be checked without the site](evidence.md)
 - [Fanning the feed out](fan-out.md)
+- [Clients that are behind](catching-up.md)
 - [An independent check of the promises](fault-check.md)
 - [Figures that the manual no longer lists](figures-of-components.md)
 - [The first start, and compiling only what has changed](first-start.md)
@@ -120,6 +121,7 @@ index, which begins with those that are open.
 - [One estimator for the map from ties](one-estimator.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One frame through a busy spell](one-frame.md)
+- [What `calibrated` rests on](earning-calibrated.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)
 - [One measurement model, and flat arrays](one-measurement-model.md)
@@ -162,6 +164,7 @@ index, which begins with those that are open.
 - [A simulator that the estimator cannot flatter](simulator.md)
 - [Aircraft and lightning: the last stray lines](sky.md)
 - [Nobody waits for a slow machine](slow-machines.md)
+- [A quiet reserve](a-quiet-reserve.md)
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
 - [Whether a site's memory levels off](soak.md)
 - [Solving the stretch round a step again](solving-a-stretch-again.md)
@@ -180,6 +183,8 @@ index, which begins with those that are open.
 - [Alerts to real TAK servers](tak-servers.md)
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
 - [Taking a silent replica's vote](taking-a-silent-vote.md)
+- [A spare takes a dead replica's place](spares.md)
+- [Scheduled backups](stored-backups.md)
 - [Telling a gun from a crow](telling-a-gun-from-a-crow.md)
 - [Waking a ranger, and telling of problems](telling-people.md)
 - [What a report costs, against the roofline](the-cost-of-a-report.md)
