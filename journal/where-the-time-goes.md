@@ -200,7 +200,7 @@ The ratio was 0.79 at 4f1cc03d and is now 0.69, but on another seed, where 0.7.0
 | Misses; twins; those that stayed; arrays wrongly `calibrated` | | 0.08%; 0.24%; 0.06%; 0 | 0.06%; 0.22%; 0.04%; 0 |
 
 The machines wait for evidence for 200 s, and are then full. After the cut, each district unpacks all that the whole site has sent, which was 46% of the districts' samples.
-That is the next thing to mend. [The cold start's own entry](a-cold-start-on-full-machines.md) has the rest.
+That guess was wrong: over a whole start, all reading is 7% of their time. [The cold start's own entry](a-cold-start-on-full-machines.md) has the rest.
 
 | Fixes for 95%; 49,000 reports a second; seed 7204 | 02bb380f | e482b56c | 868da883 |
 |---|---|---|---|
@@ -230,7 +230,7 @@ catching clients up from the archive, against a fifth in applying the log. An ar
 It must cost only that client's ground, and run outside the node's process. The hosts stole more in this run, so the second does not show that clients alone began the overload.
 
 In the second, the first node fell behind while it led, and its gateways left it. The client of the whole feed was 4 s late until that node was lost, so it probably stayed there.
-That node still called itself the leader, so the script stopped both it and the true one. Ten machines then had 99.9% on time in the last half minute.
+The script read two nodes' metrics on either side of a handover, and so stopped both. Ten machines then had 99.9% on time in the last half minute.
 Sealing segments and looking for repeats still ran in the nodes' own processes, and were a fifth of their samples.
 
 ## Questions for the reserve's machines
@@ -238,3 +238,53 @@ Sealing segments and looking for repeats still ran in the nodes' own processes, 
 1. Once catching up costs only a client's own ground, and the node seals and looks up repeats elsewhere, do twelve machines hold 130,000 arrays with 2,000 clients? One machine has too few cores for that site.
 2. If they do, or if what gives is only CPU: do twenty hold the reserve, and what gives first?
 3. After each change to the cold start, do six machines map a province within 420 s, and locate from fixes within 30 s?
+
+### Twelve and twenty machines
+
+Each column is one run from the true calibration, with 2,000 clients and the leader lost at 65 s. The machines differed from run to run, except that the last two shared twelve.
+
+| | The limit | 130,000; d7737e59 | 260,000; fc497694 | 260,000; 6edea245 | 130,000; 87179f1d |
+|---|---|---|---|---|---|
+| What was new | | Catching up by own ground; sealing in another process | Fewer refinements; workers read from followers | etcd at niceness -15; a very late node sheds its work | Nothing on this path |
+| Reports a second | | 126,000 | 199,000 | 199,000 | 126,000 |
+| Machines that lost a fifth or more to their hosts | | 2 | 2 | 3 | 4 |
+| Within 2 s, by half minute, % | 99.9 | 99.5, 99.7, 94.4, 97.0 | 4, 0, 0, 0 | 3, 0, 0, 0 | 83, 90, 92, 99.7 |
+| Third report to published, from 30 to 60 s: typical; slowest 1% | 10; 260 ms | 366; 1,226 ms | 707; 3,362 ms | 770; 3,540 ms | 461; 1,949 ms |
+| On time after the loss: 90%; the last | under 1 s | 51; 52 s | never | never | 12; 13 s |
+| A node's process; its archive's helpers, in cores | 0.1 | 0.52; 0.24 | 0.62; 0.39 | 0.68; 0.33 | 0.52; 0.23 |
+| CPU a report: all; cores; nodes; districts; backfill; etcd | 77 µs | 233; 105; 74; 28; 17; 7 | 270; 109; 103; 37; 12; 7 | work was left undone | 242; 112; 73; 33; 15; 8 |
+| Mean ms: an append to etcd; acknowledging; committing | 2; 5; 5 | not timed; 97; 82 | 154; 221; 198 | 101; 181; 159 | 94; 141; 117 |
+
+**Clients no longer bring 130,000 arrays down.** The first run held until the loss. The parts that were then taken over were silent for 4 to 7 s, and late for 50 s, since each needs 0.7 of a core and has little left to catch up with.
+In the last run they recovered in 13 s, but the first minute was worse. More of its machines were slow, and it was not run in turn with the first, so a regression is not ruled out.
+
+**The reserve fails at the slowest machine.** The site's CPU cost is only 1.15 times the province's, but a node's share of it cannot be shed. Every node applies and archives the whole log, which takes
+a core on a good machine. One that gets 60% of its time falls behind for good, whatever seats and gateways it gives up. The client of the whole feed probably stayed on such a node in both runs; the benchmark does not record which node it used.
+A node judges its own lag only when a beat comes back, so one whose beats all time out never says so.
+
+We guessed that letting a very late node shed its work with no regard to the others' room would free that client. It did not, and the second run was worse: three nodes shed at once on to machines that were already full.
+That rule and etcd's priority went in together, so neither's effect is known by itself, and only appends are plainly quicker.
+
+**Refused reports come back too slowly.** Reports that are sent again go by the backlog's lane, which waits whenever a core is more than about 20,000 of the whole site's reports behind. Seven minutes after the second
+run began, an otherwise idle reserve was storing 5,000 a second. In the first run the benchmark exported its reports before they had all come, and counted 563,473 as not stored. It now waits. In the second, the site's count reached
+23,938,329, for 23,938,303 that were due, but three of its exports timed out.
+
+What the reserve needs, in order:
+
+1. A node that is no replica should apply and archive only its own ground. This is a change of design, since the feed's one order rests on every node applying everything.
+2. A client should leave a node by the age of its lines, without being told.
+3. A takeover's first 4 s of silence must be traced, and parts should be smaller than half a core.
+4. The backlog should be paced for each part.
+
+### Six machines from nothing, again
+
+| Eight ties | The limit | 33366d99; seed 7205 | 3a98a7ea; seed 7406 | 87179f1d; seed 7406 |
+|---|---|---|---|---|
+| Reports a second; the most that a host stole | | 47,000; 29% | 61,000; 25% | 61,000; 48%, and two more had 42 and 47% |
+| The first cut; the first map | 150 s; 170 s | 150 s; 207 s | 90 s; 163 s | 305 s; about 430 s |
+| At 420 s: calibrated; in the largest frame | | 75%; 72% | 75%; 51% | none |
+| Misses; twins; those that stayed | | 0.09%; 0.22%; 0.04% | 0.08%; 0.57% | no lines |
+
+The second seed has many false reports, which brought the cut forward before the borders were known, and its districts stayed in six frames. A site of this size now waits at least 125 s.
+The one run with that wait had three very slow machines, and its searches got a tenth of each machine while half stood idle. Probably the screen waited for the slowest searcher, but that was not traced,
+so the wait itself has not been shown to help on separate machines.

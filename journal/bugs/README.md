@@ -152,6 +152,9 @@ has the limits of the design, of which some are here too because they have such 
 
 | What happens | Expected failure |
 |---|---|
+| With 260,000 arrays at peak, a slow machine falls behind for good and keeps its feed clients. Refused reports are then taken back at only 5,000 a second, and exports of reports time out. [The runs](../where-the-time-goes.md#twelve-and-twenty-machines) have the causes. | None. It takes twenty machines. |
+| With 130,000 arrays or more, a part that is taken over is silent for about 4 s. | None. It takes twelve machines. |
+| A province's first cut took 305 s on machines of which half were very slow, and nothing was located by 420 s. | None. It takes six machines. |
 | A slow HTTPS client that catches up on the feed costs its node 0.35 to 0.43 MB, where release 0.7.0 took 0.28. So 5,000 would take the node past 2 GB. The cause is not traced. | None |
 | A mapped province of 65,000 arrays is held, but [misses some targets](../../docs/sizing.md#the-province). A site of 130,000 is [not held](../../docs/sizing.md#twice-the-province): feed clients that have fallen behind can keep its nodes overloaded until the traffic falls. | None |
 | A gateway that sends its oldest reports first is late until its backlog has drained, which is slow on full machines. `soundfix.forwarder` sends fresh ones first. | None |
