@@ -380,3 +380,4 @@ Reading the code of the boxes, the helpers, the followers and the spares found n
 Not tried: partitions into two groups, snapshots of whole disks, and `cut_site`.
 
 The last three runs, on b923d203, are in the manual. In that of 13 parts, ten sounds from round the last kill of all nodes had no line when the record ended, about 30 s after the site was back.
+The site was then started again for under two minutes, and located nine of them. The tenth was not traced.
