@@ -245,7 +245,7 @@ Each column is one run from the true calibration, with 2,000 clients and the lea
 
 | | The limit | 130,000; d7737e59 | 260,000; fc497694 | 260,000; 6edea245 | 130,000; 87179f1d |
 |---|---|---|---|---|---|
-| What was new | | Catching up by own ground; sealing in another process | Fewer refinements; workers read from followers | etcd at niceness -15; a very late node sheds its work | Nothing on this path |
+| What was new | | Catching up by own ground; sealing in another process | Fewer refinements; workers read from followers | etcd at niceness -15; a very late node sheds its work | Nothing more |
 | Reports a second | | 126,000 | 199,000 | 199,000 | 126,000 |
 | Machines that lost a fifth or more to their hosts | | 2 | 2 | 3 | 4 |
 | Within 2 s, by half minute, % | 99.9 | 99.5, 99.7, 94.4, 97.0 | 4, 0, 0, 0 | 3, 0, 0, 0 | 83, 90, 92, 99.7 |
@@ -263,7 +263,7 @@ a core on a good machine. One that gets 60% of its time falls behind for good, w
 A node judges its own lag only when a beat comes back, so one whose beats all time out never says so.
 
 We guessed that letting a very late node shed its work with no regard to the others' room would free that client. It did not, and the second run was worse: three nodes shed at once on to machines that were already full.
-That rule and etcd's priority went in together, so neither's effect is known by itself, and only appends are plainly quicker.
+That rule and etcd's priority went in together, so neither's effect is known by itself, and only appends are plainly quicker. The rule, commit 6edea245, was taken out again.
 
 **Refused reports come back too slowly.** Reports that are sent again go by the backlog's lane, which waits whenever a core is more than about 20,000 of the whole site's reports behind. Seven minutes after the second
 run began, an otherwise idle reserve was storing 5,000 a second. In the first run the benchmark exported its reports before they had all come, and counted 563,473 as not stored. It now waits. In the second, the site's count reached

@@ -156,7 +156,7 @@ has the limits of the design, of which some are here too because they have such 
 | With 130,000 arrays or more, a part that is taken over is silent for about 4 s. | None. It takes twelve machines. |
 | A province's first cut took 305 s on machines of which half were very slow, and nothing was located by 420 s. | None. It takes six machines. |
 | A slow HTTPS client that catches up on the feed costs its node 0.35 to 0.43 MB, where release 0.7.0 took 0.28. So 5,000 would take the node past 2 GB. The cause is not traced. | None |
-| A mapped province of 65,000 arrays is held, but [misses some targets](../../docs/sizing.md#the-province). A site of 130,000 is [not held](../../docs/sizing.md#twice-the-province): feed clients that have fallen behind can keep its nodes overloaded until the traffic falls. | None |
+| A mapped province of 65,000 arrays is held, but [misses some targets](../../docs/sizing.md#the-province). A site of 130,000 is [not quite held](../../docs/sizing.md#past-the-province). | None |
 | A gateway that sends its oldest reports first is late until its backlog has drained, which is slow on full machines. `soundfix.forwarder` sends fresh ones first. | None |
 | At 260,000 arrays, a node's event loop would take 0.53 to 0.64 of a core, and up to 0.75 if it gathers the log's entries or serves an admin's whole feed, as measured with scripted peers. A summary of that whole site takes 7 to 14 s. | None |
 | A node's front process relieves it only of HTTP. Uplinks by MQTT or webhook are still read on its event loop, and do not leave a node that lags. | None |

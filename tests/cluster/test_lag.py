@@ -103,9 +103,10 @@ def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, 
         assert [node.name for node in cluster.leader().service.health() if node.lagging] == [slow.name]
 
 
-@pytest.mark.parametrize(("slow_s", "lagging"), [(0.8, []), (2.0, ["n3"])])
-def test_a_node_that_is_seconds_late_sheds_its_clients_though_the_others_are_busy(nodes, slow_s, lagging):
-    for lag in nodes.lags.values():
-        lag.pause_s = 0.02
-    nodes.run(15, lambda name: slow_s if name == "n3" else 0.2)
-    assert nodes.lagging() == lagging and nodes.lags["n3"].sheds_clients(nodes.now_s) == bool(lagging)
+def test_the_first_node_back_from_an_outage_is_not_judged_by_the_others_earlier_round_trips():
+    lag = Lag()
+    for number, theirs_s in enumerate([None, None, None, PROMPT_S, PROMPT_S, PROMPT_S, 1.3, 1.3]):
+        lag.note_round_trip(1.3)
+        others = [Beat(name, 0, 0, [], {}, 0, round_trip_s=theirs_s) for name in ("n2", "n3") if theirs_s]
+        lag.compare("n1", others, True, 1.3 * number)
+        assert not lag.lags

@@ -5,9 +5,8 @@ that the node has yet to apply. A gateway waits as long for an acknowledgement, 
 line. It is compared with the other nodes', so a slow log moves nobody.
 
 Every move costs the node that takes it, and moves that made another node late have brought a whole site down.
-So a node lags only if it is late alone and for seconds, while the others have time to spare, or if it is so
-late that nothing of its own is on time. Only one node in six does at a time, and it stays so for minutes. See
-journal/slow-machines.md.
+So a node lags only if it is late alone and for seconds, while the others have time to spare. Only one node in
+six does at a time, and it stays so for minutes. See journal/slow-machines.md.
 """
 
 import logging
@@ -23,8 +22,6 @@ _LATE_RATIO, _LATE_S = 2.0, 0.1
 # It is too late for a takeover with no stall if it takes this. Over a slow link, a follower's writes take
 # twice as long as those of etcd's leader.
 _TRAILING_RATIO, _TRAILING_S = 2.5, 0.3
-# A line waits for two round trips. So a node that is this much later still serves nobody within the promise.
-_HOPELESS_S = 0.5
 _ROUND_TRIPS, _LAST_ROUND_TRIPS = 16, 3
 # A node is strained once it has been late for so long. Its time counts up to three times over, by how late it
 # is, and at most a second at once. Time in which it is prompt counts back at this share.
@@ -56,7 +53,7 @@ class Lag:
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
         self._lateness = self._late_for_s = 0.0
         self._compared_s = self._late_s = self._relieved_until_s = -math.inf
-        self._may_shed = False
+        self._may_shed, self._heard, self._num_compared = False, set[str](), 0
         self._relief_s = _FIRST_RELIEF_S
 
     def is_strained(self, now_s: float) -> bool:
@@ -93,11 +90,12 @@ class Lag:
         late_s = _LATE_S + _LATE_RATIO * statistics.median_high(theirs_s)
         # After a slow spell of the whole log, a node that beats seldom is the last whose quartile forgets it.
         own_s = is_serving * min(self.round_trip_s, max(list(self._round_trips_s)[-_LAST_ROUND_TRIPS:]))
-        self._count_lateness(own_s / late_s, now_s)
-        takers = [beat for beat in others if beat.clock_s is not None and not beat.lags]
-        num_late = sum(beat.round_trip_s > late_s for beat in takers)
-        is_hopeless = own_s > late_s + _HOPELESS_S and num_late <= len(takers) // _NODES_TO_A_LAGGARD
-        self._may_shed = len(takers) > 1 and (is_hopeless or (not num_late and _have_room(takers)))
+        # A node that has been away tells of its round trips before that, until it has made a few more.
+        heard = {beat.node for beat in others if beat.clock_s is not None}
+        self._num_compared, self._heard = (self._num_compared + 1) * (heard <= self._heard), heard
+        self._count_lateness((self._num_compared > _LAST_ROUND_TRIPS) * own_s / late_s, now_s)
+        takers = [beat for beat in others if beat.node in heard and not beat.lags]
+        self._may_shed = _have_room(takers, late_s)
         if self.is_strained(now_s) and (self.lags or self._may_shed):
             self._relieve(now_s)
         # Of nodes that began to lag together, the first by name stay so.
@@ -124,7 +122,9 @@ class Lag:
         self._relieved_until_s = now_s + self._relief_s
 
 
-def _have_room(takers: Sequence[Beat]) -> bool:
+def _have_room(takers: Sequence[Beat], late_s: float) -> bool:
     """Return whether these nodes can take another's gateways and clients, which spread over them all."""
+    if len(takers) < 2 or any(beat.round_trip_s > late_s for beat in takers):
+        return False
     pauses_s = [beat.pause_s for beat in takers]
     return statistics.median(pauses_s) < _CALM_PAUSE_S and max(pauses_s) < 2 * _CALM_PAUSE_S
