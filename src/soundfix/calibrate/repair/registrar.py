@@ -131,7 +131,9 @@ class Registrar:
 
     def _seek(self, array: int, resector: Resector, frames: list[int], thorough: bool) -> None:
         since_id = self._working_map.arrays["since_id"][array]
-        if not (sample := resector.sample(array, since_id, _MOST_REPORTS, _SIFTED_REPORTS)):
+        if not (
+            sample := resector.sample(array, since_id, _MOST_REPORTS, _SIFTED_REPORTS, may_be_stuck=True)
+        ):
             return
         if not thorough and self._seek_at_known_place(sample, resector):
             return

@@ -107,7 +107,9 @@ class Resector:
         self._reports = reports.take(np.argsort(reports["array"], kind="stable"))
         self._starts = np.concatenate([[0], np.cumsum(np.bincount(reports["array"], minlength=len(wanted)))])
 
-    def sample(self, array: int, run_id: int | None, max_reports: int, among: int = 0) -> Sample | None:
+    def sample(
+        self, array: int, run_id: int | None, max_reports: int, among: int = 0, *, may_be_stuck: bool = False
+    ) -> Sample | None:
         """Return an array's newest reports, with a run from this id on, or of them all. None if it is empty.
 
         Those from before the run are only the ones that its present clock covers, if it has one. With
@@ -133,7 +135,9 @@ class Resector:
         if (start := int(np.count_nonzero(reports["id"] < (run_id or 0)))) == len(reports):
             return None
         wander = WANDER if clock == NO_ROW else float(self._working_map.clocks["wander"][clock])
-        heard = tabulate_heard(reports, lone, self._working_map.calibration.noise, wander)
+        heard = tabulate_heard(
+            reports, lone, self._working_map.calibration.noise, wander, may_be_stuck=may_be_stuck
+        )
         live = self._live_ids[array] >= (run_id or 0)
         return Sample(array, reports, start, heard, float(self._live_leads_s[array]) if live else np.nan)
 

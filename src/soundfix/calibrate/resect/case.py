@@ -110,8 +110,13 @@ class Case:
         return float(self.heard["array_time_s"][len(self.heard) // 2])
 
 
-def tabulate_heard(reports: Table, lone: Floats, noise: Noise, wander: float) -> Table:
-    """Return `HEARD` rows for one array's reports, given the chance that each is of a lone sound."""
+def tabulate_heard(
+    reports: Table, lone: Floats, noise: Noise, wander: float, *, may_be_stuck: bool = False
+) -> Table:
+    """Return `HEARD` rows for one array's reports, given the chance that each is of a lone sound.
+
+    An array that seeks a place `may_be_stuck`. One that has a place has shown that it is not.
+    """
     heard = np.zeros(len(reports), HEARD)
     time_s = heard["array_time_s"] = reports["array_time_s"]
     doa = heard["doa"] = reports["doa"]
@@ -132,7 +137,7 @@ def tabulate_heard(reports: Table, lone: Floats, noise: Noise, wander: float) ->
         doa, cell_sr = flattened(doa), 2 * _SAME_WAY_RAD * HORIZON_RAD
     same_way = (doa @ doa.T > np.cos(_SAME_WAY_RAD)) @ lone - lone
     # Where nearly all are repeats, the scattered ones weigh as little, or they would hide that habit.
-    same_way /= before[-1] + _EVEN_REPORTS * min(lone.mean() / _STUCK_SHARE, 1.0)
+    same_way /= before[-1] + _EVEN_REPORTS * (min(lone.mean() / _STUCK_SHARE, 1.0) if may_be_stuck else 1.0)
     density = np.maximum(same_way / cell_sr, 1 / (2 * np.pi * HORIZON_RAD))
     heard["sensing"] = sensing
     heard["chance_hz"] = rate_hz * np.where(aimed, density, 1.0)
