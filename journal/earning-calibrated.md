@@ -48,3 +48,8 @@ Resetting the run at each such audit was dropped, since an audit that finds noth
 
 - **A corner's tie that is 100 m too far out.** Sounds from one side give the reports of a right tie with a longer lag. The array is `unconfirmed` and inside its ellipse after each of 40 shots, which `test_tied_mending.py` now checks.
 - **Right arrays beyond a slipped run.** Until a shot falls among them, the reports are those of a file that has slipped throughout.
+
+## How far the allowance for a stuck array reaches
+
+It was first made in every search, by each report's own weight, and then by the array's mean weight. Each form broke a different test of clock steps, since a working array's backlog can repeat itself too.
+It is now made only when an array seeks a place, and every other search is as it was in 0.7.0.

@@ -177,7 +177,7 @@ The last districts to be on time again were not the busiest, and why they were l
 
 ### Steady cores again
 
-Commit 32cd0d45 ran in turn with 0.7.0, three times each, at 63,000 reports a second. [Sizing](../docs/sizing.md#on-one-machine) has every run.
+Commit 32cd0d45 ran in turn with 0.7.0, three times each, at 63,000 reports a second. Its runs cost 234, 232 and 261 µs, and 0.7.0's 341, 337 and 333.
 
 | The median run | The limit | 0.7.0 | 32cd0d45 |
 |---|---|---|---|
@@ -288,3 +288,18 @@ What the reserve needs, in order:
 The second seed has many false reports, which brought the cut forward before the borders were known, and its districts stayed in six frames. A site of this size now waits at least 125 s.
 The one run with that wait had three very slow machines, and its searches got a tenth of each machine while half stood idle. Probably the screen waited for the slowest searcher, but that was not traced,
 so the wait itself has not been shown to help on separate machines.
+
+### Steady cores, a third time
+
+Commit 6edea245 ran in turn with 0.7.0, three times each, on the same seed as 32cd0d45. [Sizing](../docs/sizing.md#on-one-machine) has every run.
+
+| The median run | The limit | 0.7.0 | 32cd0d45, on another day | 6edea245 |
+|---|---|---|---|---|
+| Typical wait; slowest 1% | 10; 260 ms | 2,350 ms; never | 170 to 180; 550 to 730 ms | 154; 560 ms |
+| CPU a report | 77 µs | 337 µs | 234 µs | 209 µs |
+| Of that: cores with their backfill; nodes; districts; etcd | 51; 9; 7; 10 | 180; 71; 74; 10 | 134; 64; 25; 8 | 120; 54; 25; 9 |
+
+The ratio is 0.62, against a target of 0.55. Lines are still written from objects, and the locator's kernels are at twice their floor.
+
+Small sites were timed in turn too. A replay of `grove` took 14.0 CPU s, where 0.7.0 took 16.8 and the first working version, 3a13ed0, 11.8. That version had 1.65% misses, against 0.25%.
+One replay of Fernmoor with fixes for 95% (seed 7411) took 61 s for 0.7.0's 161. Its cold start was 28 s for 292, with 0.29% misses for 0.68, recall of 99.91% for 98.43, and ellipses of 11.8 m for 10.4.
