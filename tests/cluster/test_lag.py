@@ -104,9 +104,10 @@ def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, 
 
 
 def test_the_first_node_back_from_an_outage_is_not_judged_by_the_others_earlier_round_trips():
-    lag = Lag()
-    for number, theirs_s in enumerate([None, None, None, PROMPT_S, PROMPT_S, PROMPT_S, 1.3, 1.3]):
-        lag.note_round_trip(1.3)
-        others = [Beat(name, 0, 0, [], {}, 0, round_trip_s=theirs_s) for name in ("n2", "n3") if theirs_s]
-        lag.compare("n1", others, True, 1.3 * number)
-        assert not lag.lags
+    lag, others = Lag(), [Beat(name, 0, 0, [], {}, 0, round_trip_s=PROMPT_S) for name in ("n2", "n3")]
+    lag.compare("n1", others, True, 0.0)
+    for now_s in range(18, 50):
+        lag.note_round_trip(1.0)
+        lag.compare("n1", others, True, now_s)
+        assert now_s > 30 or not lag.lags
+    assert lag.lags

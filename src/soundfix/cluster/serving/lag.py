@@ -32,6 +32,8 @@ _NODES_TO_A_LAGGARD = 6
 # lagging for a while longer. That time doubles whenever it is late again within the longest.
 _FIRST_RELIEF_S, _LONGEST_RELIEF_S = 60.0, 960.0
 _STRAINED_S = 3.0
+# After so long with no beat, the others may tell of round trips from before the outage for so long.
+_OUTAGE_S, _RETURNING_S = 10.0, 20.0
 # The mean pause is of the last 200 timers, which is 5 s. One long stall counts for no more than this.
 _PAUSES, _LONGEST_PAUSE_S = 200, 0.1
 
@@ -53,7 +55,7 @@ class Lag:
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
         self._lateness = self._late_for_s = 0.0
         self._compared_s = self._late_s = self._relieved_until_s = -math.inf
-        self._may_shed, self._heard, self._num_compared = False, set[str](), 0
+        self._may_shed, self._back_s = False, -math.inf
         self._relief_s = _FIRST_RELIEF_S
 
     def is_strained(self, now_s: float) -> bool:
@@ -90,11 +92,10 @@ class Lag:
         late_s = _LATE_S + _LATE_RATIO * statistics.median_high(theirs_s)
         # After a slow spell of the whole log, a node that beats seldom is the last whose quartile forgets it.
         own_s = is_serving * min(self.round_trip_s, max(list(self._round_trips_s)[-_LAST_ROUND_TRIPS:]))
-        # A node that has been away tells of its round trips before that, until it has made a few more.
-        heard = {beat.node for beat in others if beat.clock_s is not None}
-        self._num_compared, self._heard = (self._num_compared + 1) * (heard <= self._heard), heard
-        self._count_lateness((self._num_compared > _LAST_ROUND_TRIPS) * own_s / late_s, now_s)
-        takers = [beat for beat in others if beat.node in heard and not beat.lags]
+        if _OUTAGE_S < now_s - self._compared_s < math.inf:
+            self._back_s = now_s
+        self._count_lateness((now_s > self._back_s + _RETURNING_S) * own_s / late_s, now_s)
+        takers = [beat for beat in others if beat.clock_s is not None and not beat.lags]
         self._may_shed = _have_room(takers, late_s)
         if self.is_strained(now_s) and (self.lags or self._may_shed):
             self._relieve(now_s)
