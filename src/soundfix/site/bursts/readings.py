@@ -2,25 +2,15 @@
 
 import numpy as np
 
+from soundfix.locate.any_source import HEARING
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
-from soundfix.model.report import REPORT
 from soundfix.model.tables import extended, recast
 from soundfix.site.epochs.epoch import Epoch
 
 _SURE_HEADING_RAD = 0.2  # A bearing counts if its array's heading has less than this sigma.
 
-READING = extended(
-    REPORT,
-    ("time_s", "f8"),
-    ("clock_sigma_s", "f8"),
-    ("position_m", "f8", 3),
-    ("position_sigma_m", "f8"),
-    ("speed_mps", "f8"),
-    ("bearing_rad", "f8"),  # anticlockwise from the frame's x axis; NaN if it does not count
-    ("region", "i8"),
-    ("frame", "i8"),
-)
+READING = extended(HEARING, ("region", "i8"), ("frame", "i8"))
 
 
 def read_by_map(reports: Table, epoch: Epoch) -> Table:
