@@ -40,8 +40,16 @@ boto3 is the library, since it takes an explicit key and has a hook by which to 
 Sharing has a price: one bad piece spoils every backup that lists it. Reading all pieces back would cost the whole history each
 day. So the manifest keeps each piece's ETag, or its file's time, and the next backup sends again any piece that has changed or
 gone. That mends the earlier backups too. The first version trusted a piece from an unfinished upload if its size was right, which
-would have recorded a damaged one as sound. It is now compared by MD5, or read back. Decay that leaves the ETag alone is found only
-by a restore.
+would have recorded a damaged one as sound. It is now compared by MD5, or read back.
+
+Decay leaves the ETag alone, so pieces must be read as well.
+
+| Option | Verdict |
+|---|---|
+| Read all of them with each backup | No. A year's 24 GB would take eight days at 280 kbit/s. |
+| Read a `keep`-th of them, so that no bad piece outlasts every backup that was sound | No. That is 13 hours a day on the same link, and the older backups share the piece anyway. |
+| Read them before the manifest is written | No. On a link that keeps breaking, no backup would ever be finished. |
+| **After the manifest, read the next 32 MB of a bucket or 20 GB of a folder, or a hundredth of the pieces if that is more** | **Yes.** A small history is read whole each time, and any other within a hundred backups. The log keeps the place. |
 
 ## Who does it
 

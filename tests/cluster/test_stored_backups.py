@@ -289,6 +289,106 @@ def test_a_bad_piece_is_refused_and_the_next_backup_mends_it(park, fate):
     park.assert_restores_whole(first)
 
 
+def flip_a_bit(path):
+    """As decay does, which changes neither a file's size nor its time."""
+    stat, data = path.stat(), bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+    os.utime(path, ns=(stat.st_atime_ns, stat.st_mtime_ns))
+
+
+@pytest.fixture
+def disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(stored, "PIECE_BYTES", 20_000)
+    (tmp_path / "disk").mkdir()
+    return Park(tmp_path, {"to": tmp_path / "disk"}, [])
+
+
+def read_back(park, key, after=""):
+    return stored.read_back(park.place, key, park.site, "n1", park.folder / park.ids[-1], after)
+
+
+def test_a_shared_piece_that_has_decayed_is_mended_for_every_backup_and_is_a_problem(site, tmp_path):
+    (store := tmp_path / "disk").mkdir()
+    park = Park(tmp_path, {"to": store}, [])
+    piece = next(iter(park.files(first := park.back_up()).values()))[0]
+    flip_a_bit(store / piece)
+    assert "is missing or damaged" in park.restore(first, refusal)
+    schedule(site.folder, to=store)
+    site.up()
+    eventually(lambda: b"1 could not be read back" in site.call(site.nodes[0], "/v1/problems", "viewer"))
+    assert metric(site, site.nodes[0], "soundfix_backup_failing") and len(manifests(park.place)) == 2
+    for key in manifests(park.place):
+        assert "Restored 3600 reports" in park.restore(key)
+
+
+def test_a_history_too_long_to_read_back_at_once_is_read_in_turns(park, monkeypatch):
+    monkeypatch.setattr(park.place, "read_back_bytes", 1)
+    key = park.back_up()
+    pieces = {each for file in park.files(key).values() for each in file}
+    for piece in pieces:
+        park.spoil(piece, b"decayed")
+    last = "pieces/8"
+    for _ in pieces:
+        last, fault = read_back(park, key, last)
+        assert "1 could not be read back" in fault
+    assert not read_back(park, key, last).fault
+    park.assert_restores_whole()
+
+
+def test_a_place_that_does_not_keep_what_it_is_sent_is_named(disk):
+    disk.place.put = lambda key, data: disk.spoil(key, data if key.endswith(".backup") else data[:-1])
+    assert "is damaged, though it was sent again" in read_back(disk, disk.back_up()).fault
+
+
+def forbid(monkeypatch, folder):
+    """Root may read any folder, whatever its mode."""
+    scandir = os.scandir
+
+    def checked(path):
+        if str(path) == str(folder):
+            raise PermissionError(errno.EACCES, "Permission denied", str(path))
+        return scandir(path)
+
+    monkeypatch.setattr(os, "scandir", checked)
+
+
+@pytest.mark.parametrize("has_another", [False, True])
+def test_a_history_that_may_not_be_read_is_an_error_and_not_an_absence(disk, monkeypatch, has_another):
+    history, _, name = disk.back_up().partition("/")
+    (store := disk.folder / "disk").joinpath("lost+found").mkdir()
+    forbid(monkeypatch, store / "lost+found")
+    disk.assert_restores_whole()
+    if has_another:
+        shutil.copytree(store / history, store / "1-1")
+    forbid(monkeypatch, store / history)
+    assert f"cannot read {store / history} (Permission denied)" in disk.restore(run=refusal)
+    if has_another:
+        disk.assert_restores_whole(f"1-1/{name}")
+
+
+def test_a_trial_stores_nothing_beside_the_real_sites_backups(disk, site, capfd):
+    key, site.folder = disk.back_up(), disk.folder / "trial"
+    lay_out(site.folder, 1)
+    schedule(site.folder, to=disk.place.url)
+    soundfix("restore", "--trial", disk.place.url, "--dir", site.folder)
+    with pytest.raises(InputError, match="this is a trial"):
+        disk.back_up(site=site.folder)
+    site.up()
+    said = []
+
+    def has_declined():
+        said.extend([capfd.readouterr().err, *(each.read_text() for each in site.folder.rglob("*.log"))])
+        return "makes no scheduled backups" in "".join(said)
+
+    eventually(has_declined)
+    assert manifests(disk.place) == [key] and b"backup/" not in site.call(
+        site.nodes[0], "/v1/problems", "viewer"
+    )
+    soundfix("backup", file := disk.folder / "drill", "--dir", site.folder)
+    assert "is of a TRIAL" in soundfix(*RESTORE_REAL, file, "--dir", disk.folder / "kept")
+
+
 def test_a_damaged_manifest_is_refused_and_does_not_count_as_a_kept_backup(park):
     keys = []
     for _ in range(3):

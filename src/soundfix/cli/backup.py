@@ -9,7 +9,7 @@ import click
 
 from soundfix.cli.places import PathOrBucket, bucket_options, open_bucket
 from soundfix.cluster.backup.backups import back_up, held_by
-from soundfix.cluster.backup.stored import store_backup
+from soundfix.cluster.backup.stored import read_back, store_backup
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.model.errors import InputError
 from soundfix.store.recovery.archive_files import count_reports
@@ -50,6 +50,9 @@ def backup(
                 bucket, site_dir, name, staged := Path(scratch, "backup"), secrets.token_hex(4)
             )
             click.echo(f"Wrote {bucket.url}/{key}: {count_reports(staged)} reports.")
+            # No earlier check is on record, so this one begins anywhere.
+            if fault := read_back(bucket, key, site_dir, name, staged, f"pieces/{secrets.token_hex()}").fault:
+                click.echo(f"{fault}.", err=True)
         return
     held = held_by(since, file) if since else {}
     state, lost = back_up(site_dir, name, file, incomplete, held)

@@ -137,6 +137,11 @@ def restore(
     if fetched:
         shutil.rmtree(fetched, ignore_errors=True)
     click.echo(f"Restored {restored.num_reports} reports and {restored.state.num_lines} lines.\n")
+    if real and restored.is_from_trial:
+        click.echo(
+            "This backup is of a TRIAL, which has none of what the real site took in after the trial began. "
+            "If that is not what you meant, restore the real site's own backup with --replace.\n"
+        )
     if (state := restored.state).num_lost_reports or state.num_lost_lines:
         click.echo(
             f"{state.num_lost_reports} of those reports, and {state.num_lost_lines} more lines, were LOST to "

@@ -14,9 +14,10 @@ import msgspec
 from msgspec.structs import replace
 from prometheus_client import Gauge
 
-from soundfix.cluster.backup.stored import store_and_prune
+from soundfix.cluster.backup.stored import Outcome, store_and_prune
 from soundfix.cluster.children import lower_priority
 from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.files.origin import TRIAL_KEY
 from soundfix.cluster.files.settings import BackupSettings, NodeSettings, Settings
 from soundfix.cluster.helpers import Helper
 from soundfix.cluster.service import Service
@@ -52,6 +53,10 @@ class Progress(msgspec.Struct, frozen=True):
     failure: str = ""
     num_failures: int = 0
     retry_s: float = 0.0
+    last_read: str = ""
+    """The piece at which the last `read_back` ended."""
+    decay: str = ""
+    """The fault that it found."""
 
     def is_due(self, now_s: float) -> bool:
         """No wait is longer than the interval, so a time further off comes from a clock that was ahead."""
@@ -64,6 +69,8 @@ class Progress(msgspec.Struct, frozen=True):
     def problems(self, now_s: float) -> dict[str, str]:
         """Return each in words, by its key."""
         found = {"backup/failed": self.failure} if self.failure else {}
+        if self.decay:
+            found["backup/damaged"] = self.decay
         if self.is_overdue(now_s):
             newest = f"the newest is of {format_time(self.newest_s)}" if self.newest_s else "none is stored"
             found["backup/overdue"] = f"The scheduled backup is overdue: {newest}"
@@ -94,8 +101,8 @@ class BackupSchedule:
         gauge("timestamp_seconds", "When the newest scheduled backup was taken, or 0").set_function(
             lambda: self._progress(backups).newest_s
         )
-        gauge("failing", "Whether the last try at a scheduled backup failed").set_function(
-            lambda: bool(self._progress(backups).failure)
+        gauge("failing", "Whether the last try at a scheduled backup failed, or met damage").set_function(
+            lambda: bool((progress := self._progress(backups)).failure or progress.decay)
         )
         gauge("overdue", "Whether the scheduled backup is overdue").set_function(
             lambda: self._progress(backups).is_overdue(service.now_s())
@@ -106,6 +113,12 @@ class BackupSchedule:
         service = self._service
         while backups := self._backups:
             await asyncio.sleep(_LOOK_EVERY_S)
+            if service.ready and service.has_setting(TRIAL_KEY):
+                with contextlib.suppress(Unavailable):
+                    await self._forget()
+                    _logger.warning("this is a trial, so it makes no scheduled backups")
+                    return
+                continue
             progress = self._progress(backups)
             if service.ready and not progress.begun_s and self._folder.exists():
                 await asyncio.to_thread(shutil.rmtree, self._folder, ignore_errors=True)
@@ -149,16 +162,17 @@ class BackupSchedule:
             ids = [*progress.ids[-_MOST_IDS:], secrets.token_hex(4)]
             progress = replace(progress, ids=ids, begun_s=service.now_s())
         await self._share(progress)
-        helper = Helper(store_and_prune, backups, self._site_dir, service.name, self._folder, progress.ids)
+        task = backups, self._site_dir, service.name, self._folder, progress.ids, progress.last_read
+        helper = Helper(store_and_prune, *task)
         try:
             lower_priority(helper.process.pid or 0, _NICENESS)
             while not helper.pipe.poll():
                 await asyncio.sleep(_LOOK_EVERY_S / 4)
                 if progress_of(service) != progress:
                     return
-            stored, ids, cause = helper.pipe.recv()
+            stored, ids, cause, read_back = helper.pipe.recv()
         except (EOFError, OSError):
-            stored, ids, cause = None, progress.ids, "its process ended"
+            stored, ids, cause, read_back = Outcome(None, progress.ids, "its process ended")
         finally:
             helper.process.kill()
             await asyncio.to_thread(helper.close)
@@ -169,6 +183,10 @@ class BackupSchedule:
             _logger.info("stored the backup %s", stored)
             progress = replace(progress, ids=ids, newest_s=progress.begun_s, begun_s=0.0)
             progress = replace(progress, failure="", num_failures=0, retry_s=0.0)
+        if read_back:
+            progress = replace(progress, last_read=read_back.last, decay=read_back.fault)
+            if read_back.fault:
+                _logger.error("%s", read_back.fault)
         if cause and stored:
             progress = replace(progress, failure=f"Old backups cannot be deleted: {cause}")
         elif cause:

@@ -6,6 +6,7 @@ Every call blocks. A failure is an `OSError` or an `InputError`, whose words nev
 import base64
 import contextlib
 import hashlib
+import os
 import re
 import time
 from collections.abc import Iterator
@@ -19,6 +20,7 @@ from soundfix.store.segments.files import make_folder
 
 _TIMEOUT_S = 60.0  # without progress
 _PACED_BYTES = 8192
+_SYSTEM_FOLDER = re.compile(r"lost\+found|\..*")  # Many disks have these, for root or for another user.
 
 
 class Listed(NamedTuple):
@@ -33,23 +35,45 @@ class Listed(NamedTuple):
 class Folder:
     """It is never made, since a disk that is not mounted would otherwise seem to take backups."""
 
+    read_back_bytes = 20 << 30
+    """How much each backup reads again, to find decay. This is a few minutes' work for a disk."""
+
     def __init__(self, path: Path) -> None:
         if not path.is_dir():
             raise InputError(f"there is no folder {path}")
         self.url, self._path = str(path), path
 
     def list(self, prefix: str) -> dict[str, Listed]:
-        """Return all the objects below a prefix that is empty, or ends with a slash."""
-        found = {}
-        for path in (self._path / prefix).rglob("*"):
-            with contextlib.suppress(FileNotFoundError):
-                if path.is_file():
+        """Return all the objects below a prefix that is empty, or ends with a slash.
+
+        A folder that cannot be read is an error, since it may have the newest backup.
+        """
+        found, top = {}, self._path / prefix
+
+        def refuse(error: OSError) -> None:
+            folder = Path(error.filename)
+            is_system = folder != top and _SYSTEM_FOLDER.fullmatch(folder.name)
+            if not (is_system or isinstance(error, FileNotFoundError)):
+                raise OSError(
+                    f"cannot read {folder} ({error.strerror}), which may have backups: give it to this "
+                    "user with `chown -R`, or run the command as its owner"
+                ) from error
+
+        for folder, _, names in os.walk(top, onerror=refuse):
+            for path in (Path(folder, name) for name in names):
+                with contextlib.suppress(FileNotFoundError):
                     stat, key = path.stat(), str(path.relative_to(self._path))
                     found[key] = Listed(stat.st_mtime, str(stat.st_mtime_ns))
         return found
 
     def get(self, key: str) -> bytes:
         return (self._path / key).read_bytes()
+
+    def read_back(self, key: str) -> bytes:
+        """Do as `get`, for a check that is in no hurry. A copy in memory would hide the disk's decay."""
+        with (self._path / key).open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            return file.read()
 
     def put(self, key: str, data: bytes) -> None:
         for folder in reversed(Path(key).parents[:-1]):
@@ -63,6 +87,8 @@ class Folder:
 
 class Bucket:
     """Has the calls of `Folder`. It uses only the key that it is given, and looks for no other."""
+
+    read_back_bytes = 32 << 20  # The link may be thin, and paid for by the byte.
 
     def __init__(self, settings: BackupSettings) -> None:
         import boto3
@@ -99,6 +125,11 @@ class Bucket:
         with self._explaining():
             return bytes(self._client.get_object(Bucket=self._bucket, Key=self._root + key)["Body"].read())
 
+    def read_back(self, key: str) -> bytes:
+        with self._explaining():
+            body = self._client.get_object(Bucket=self._bucket, Key=self._root + key)["Body"]
+            return b"".join(self._paced(body))
+
     def put(self, key: str, data: bytes) -> None:
         md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
         with self._explaining():
@@ -109,12 +140,13 @@ class Bucket:
             self._client.delete_object(Bucket=self._bucket, Key=self._root + key)
 
     def _pace(self, request: Any, **_: object) -> None:
-        def paced(body: Any, max_mbit_s: Any) -> Iterator[bytes]:
-            while chunk := body.read(_PACED_BYTES):
-                time.sleep(8e-6 * len(chunk) / max_mbit_s)
-                yield chunk
+        request.body = self._paced(request.body)
 
-        request.body = paced(request.body, self._max_mbit_s)
+    def _paced(self, body: Any) -> Iterator[bytes]:
+        while chunk := body.read(_PACED_BYTES):
+            if self._max_mbit_s:
+                time.sleep(8e-6 * len(chunk) / self._max_mbit_s)
+            yield chunk
 
     @contextlib.contextmanager
     def _explaining(self) -> Iterator[None]:

@@ -106,6 +106,7 @@ class Restored:
     backup_days: int | None
     doubted_uplinks: Mapping[str, int]
     """How many of the backup's uplinks will be stored as withdrawn, by the token of that withdrawal."""
+    is_from_trial: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -270,6 +271,7 @@ def restore(
         days_of(kept.settings),
         days_of(source.settings),
         doubted,
+        source.is_trial(),
     )
 
 

@@ -2,7 +2,8 @@
 
 Files are cut into pieces that are named by their SHA-256, so an upload goes on from where it was cut off.
 A backup is a manifest that lists the pieces of its SQLite file and of every segment, and it is written last.
-Backups share pieces, and none rests on another.
+Backups share pieces, and none rests on another. A piece that decays spoils all that share it, so after each
+backup the next stretch of its pieces is read back, and any bad one is sent again.
 
     SITE-FLOOR/TIME-POSITION-ID.backup
     SITE-FLOOR/pieces/SHA256
@@ -10,6 +11,7 @@ Backups share pieces, and none rests on another.
 Each history has a folder of its own, since a restore changes the floor of its cursors.
 """
 
+import bisect
 import contextlib
 import hashlib
 import io
@@ -27,7 +29,7 @@ import msgspec
 
 from soundfix.cluster.backup.backups import BACKUP_MARK_FILE, back_up
 from soundfix.cluster.backup.places import Listed, Place, open_place
-from soundfix.cluster.backup.stopped import local_folders
+from soundfix.cluster.backup.stopped import local_folders, read_history
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import SETTINGS_FILE, BackupSettings, load_settings
 from soundfix.cluster.roles.priorities import use_spare_time
@@ -36,6 +38,7 @@ from soundfix.store.archive.checks import is_sqlite_file_sound
 from soundfix.store.disk import replacing
 from soundfix.store.recovery.archive_files import read_catalogue, read_state
 from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.schema.state import State
 from soundfix.store.segments.files import NAME, SegmentFiles, folder_of, make_folder
 
 PIECE_BYTES = 2 << 20
@@ -43,7 +46,9 @@ PIECE_BYTES = 2 << 20
 MANIFEST = re.compile(r"((?:.*/)?)[0-9T-]{19}Z-([0-9]+)-([0-9a-f]{8})\.backup")
 """A manifest's history, its position in the log, and its id."""
 _PIECE = re.compile(r"pieces/(?:[0-9a-f]{64}|\.[0-9a-f]{64}\.partial)")
+_FAULTS = (OSError, InputError, ArchiveDamaged, sqlite3.Error)
 _ABANDONED_S = 86_400.0  # A younger piece that no manifest lists may belong to an upload that goes on.
+_READ_BACK_SHARE = 0.01  # However long the history, each piece has its turn within a hundred backups.
 
 
 class Manifest(msgspec.Struct):
@@ -60,43 +65,73 @@ class _Name(NamedTuple):
     id: str
 
 
+class ReadBack(NamedTuple):
+    """What a check of a stored backup has found."""
+
+    last: str
+    """The piece after which the next check begins."""
+    fault: str = ""
+
+
+class Outcome(NamedTuple):
+    """What came of one try at a scheduled backup."""
+
+    address: str | None
+    """Of the new backup, if it was stored."""
+    ids: list[str]
+    """Of the backups that are left."""
+    cause: str
+    """Why it was not stored, or why old ones were not deleted."""
+    read_back: ReadBack | None = None
+
+
 def store_and_prune(
-    pipe: Connection, backups: BackupSettings, site_dir: Path, name: str, folder: Path, ids: list[str]
+    pipe: Connection,
+    backups: BackupSettings,
+    site_dir: Path,
+    name: str,
+    folder: Path,
+    ids: list[str],
+    last_read: str = "",
 ) -> None:
-    """For a `Helper`. Send the new backup's address or None, the ids that are left, and any failure."""
+    """For a `Helper`. Send the `Outcome`."""
     use_spare_time()
-    stored, cause, staged = None, "", folder / ids[-1]
+    stored, cause, checked, staged = None, "", None, folder / ids[-1]
     try:
         place = open_place(backups, site_dir)
         if staged.exists():
-            _make_room(place, ids, backups.keep)
+            _make_room(place, staged, ids, backups.keep)
         else:
             shutil.rmtree(folder, ignore_errors=True)
         key = store_backup(place, site_dir, name, staged, ids[-1])
         stored = f"{place.url}/{key}"
+        checked = read_back(place, key, site_dir, name, staged, last_read)
         ids = prune(place, key, ids, backups.keep)
-    except (OSError, InputError, ArchiveDamaged, sqlite3.Error) as error:
+    except _FAULTS as error:
         cause = str(error)
-    pipe.send((stored, ids, cause))
+    pipe.send(Outcome(stored, ids, cause, checked))
 
 
-def _make_room(place: Place, ids: Sequence[str], keep: int) -> None:
+def _make_room(place: Place, staged: Path, ids: Sequence[str], keep: int) -> None:
     """Prune before another try, since a place that is full takes no backup until `keep` is lowered."""
-    with contextlib.suppress(OSError):  # A place that lets nothing be deleted must still get the backup.
-        if own := [each for each in _names(place.list("")) if each.id in ids]:
+    with contextlib.suppress(*_FAULTS):  # A place that lets nothing be deleted must still get the backup.
+        if own := [each for each in _names(place.list(_history_of(read_state(staged)))) if each.id in ids]:
             prune(place, own[-1].key, ids, keep)
 
 
 def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, backup_id: str) -> str:
     """Back a node up, and return the manifest's key. With the same `staged` file, a later call resumes."""
-    settings = load_settings(site_dir / SETTINGS_FILE)
-    folders = [settings.node(name).dir] if name else local_folders(settings)
+    folders = _folders_of(site_dir, name)
     if not (staged.exists() and is_sqlite_file_sound(staged)):
         staged.unlink(missing_ok=True)
         back_up(site_dir, name, staged, with_segments=False)
+    if read_history(staged).is_trial():
+        raise InputError(
+            f"this is a trial, whose backup in {place.url} would pass for the real site's newest: "
+            "back it up to a file instead"
+        )
     state, taken_s = read_state(staged), staged.stat().st_mtime
-    history = f"{state.cursor_base}-{state.floor_cursor}/"
-    listed = place.list(history)
+    listed = place.list(history := _history_of(state))
     manifests = (_read(place, each.key) for each in reversed(_names(listed)))
     last = next(filter(None, manifests), Manifest({}, {}))
     sound = {
@@ -123,7 +158,7 @@ def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, b
         if (pieces := last.files.get(segment)) and all(each in sound for each in pieces):
             files[segment] = pieces
         else:
-            files[segment] = send(io.BytesIO(_read_segment(folders, segment, staged)))
+            files[segment] = send(_open_file(folders, segment, staged))
     with staged.open("rb") as file:
         files[ARCHIVE_FILE] = send(file)
     listed = place.list(history)
@@ -137,6 +172,52 @@ def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, b
         (mark := folders[0] / BACKUP_MARK_FILE).touch(0o600)
         os.utime(mark, (taken_s, taken_s))
     return key
+
+
+def read_back(place: Place, key: str, site_dir: Path, name: str | None, staged: Path, after: str) -> ReadBack:
+    """Check the pieces of a new backup that follow `after` by name, and send again any that is bad.
+
+    The backup is stored already, so a link that breaks meanwhile does not hold it up.
+    """
+    history, num_bytes, num_bad = key.rpartition("/")[0] + "/", 0, 0
+    try:
+        if not (manifest := _read(place, key)):
+            raise OSError(f"{key} is damaged")
+        owners = {piece: file for file, pieces in manifest.files.items() for piece in pieces}
+        first = bisect.bisect_right(pieces := sorted(owners), after)
+        for count, piece in enumerate(pieces[first:] + pieces[:first]):
+            if num_bytes >= place.read_back_bytes and count >= _READ_BACK_SHARE * len(pieces):
+                break
+            after, data = piece, b""
+            with contextlib.suppress(OSError):  # A bad sector shows as an error.
+                data = place.read_back(history + piece)
+            if _name_of(data) != piece:
+                with _open_file(_folders_of(site_dir, name), owners[piece], staged) as file:
+                    if not (data := next((own for each, own in _pieces_of(file) if each == piece), b"")):
+                        raise OSError(f"{history}{piece} is damaged, and this machine's copy differs")
+                place.put(history + piece, data)
+                if _name_of(place.read_back(history + piece)) != piece:
+                    raise OSError(f"{history}{piece} is damaged, though it was sent again")
+                num_bad += 1
+            num_bytes += len(data)
+    except _FAULTS as error:
+        return ReadBack(after, f"The backups in {place.url} cannot be shown to be sound: {error}")
+    fault = f"Of the backups' pieces in {place.url}, {num_bad} could not be read back, and were sent again"
+    return ReadBack(after, f"{fault}: its disk may be failing" if num_bad else "")
+
+
+def _history_of(state: State) -> str:
+    return f"{state.cursor_base}-{state.floor_cursor}/"
+
+
+def _folders_of(site_dir: Path, name: str | None) -> list[Path]:
+    settings = load_settings(site_dir / SETTINGS_FILE)
+    return [settings.node(name).dir] if name else local_folders(settings)
+
+
+def _open_file(folders: Sequence[Path], name: str, staged: Path) -> IO[bytes]:
+    """Open one of `Manifest.files` on this machine."""
+    return staged.open("rb") if name == ARCHIVE_FILE else io.BytesIO(_read_segment(folders, name, staged))
 
 
 def _read_segment(folders: Sequence[Path], segment: str, staged: Path) -> bytes:
