@@ -45,6 +45,7 @@ EPISODES = {
     "guns": lambda rng: [(0, 0, 0), (rng.uniform(0.15, 1.5), rng.uniform(20, 500), rng.uniform(-9, 0))],
     "pairs": lambda rng: [(0, 0, 0), (rng.uniform(2, 25), rng.uniform(20, 900), rng.uniform(-10, -3))],
 }
+KINDS = (*EPISODES, *SPELLS_S)
 
 
 def make_shots(kind, forest, _names, from_s, seed):
@@ -80,12 +81,16 @@ def tally(world, feed):
     return counts
 
 
+def generate(kind, seed):
+    names, deafness = frozenset(SPELLS_S.keys() & {kind}), 10.0 if kind == "deaf" else None
+    return worlds.generate(names, seed, 0, DAYS, partial(make_shots, kind), deafness)
+
+
 def run_world(kind, seed):
     """Return the counts with ties, and without."""
-    names, deafness = frozenset(SPELLS_S.keys() & {kind}), 10.0 if kind == "deaf" else None
     with tempfile.TemporaryDirectory() as scratch:
         folder, found = Path(scratch), []
-        write_world(worlds.generate(names, seed, 0, DAYS, partial(make_shots, kind), deafness), folder)
+        write_world(generate(kind, seed), folder)
         world = load_world(folder)
         for ties in (("--ties", folder / "ties.csv"), ()):
             result = folder / f"result{len(found)}"
@@ -98,9 +103,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument(
-        "kinds", nargs="*", default=[*EPISODES, *SPELLS_S], help=", ".join(EPISODES | SPELLS_S)
-    )
+    parser.add_argument("kinds", nargs="*", default=KINDS, help=", ".join(KINDS))
     parser.add_argument("--seeds", type=int, default=4)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4)

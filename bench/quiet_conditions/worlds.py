@@ -11,14 +11,14 @@ import numpy as np
 from bench.quiet_conditions import noises
 from bench.quiet_conditions.mishaps import MISHAPS
 from bench.second_world import faults, quiet, rifles
-from bench.second_world.acoustics import CRACK, DIRECT, ECHO, Arrivals, Forest
+from bench.second_world.acoustics import CRACK, DIRECT, ECHO, HEARTBEAT, Arrivals, Forest
 from bench.second_world.events import Events, Heard, Spell, in_time_order
 from bench.second_world.fleet import deploy
 from bench.second_world.landscape import Air, Ground
 from bench.second_world.radio import Deliveries, deliver
 from bench.second_world.rain import Rain
 from bench.second_world.scenarios import DAY_S, SCENARIOS, Character
-from bench.second_world.sounds import make_sounds
+from bench.second_world.sounds import OTHER, make_sounds
 from bench.second_world.world import record
 
 DROP_S = 4 * 3600.0
@@ -52,13 +52,17 @@ def settled(condition, seed):
     return frozenset(str(rng.choice(GROUPS[group])) for group in rng.choice(len(GROUPS), 3, replace=False))
 
 
+def onset_after(calm_days):
+    return FIRST_ONSET_S + calm_days * DAY_S
+
+
 def generate(names, seed, calm_days, days, make_shots=None, deafness=None):
     """Return a world with so many days before its onset, and so many after. With none, no shot precedes it.
 
     Fair weather and every spell have the same site and the same shots, for one seed. `make_shots` may replace
     those, and `deafness` the factor on the detectors' dead times.
     """
-    onset_s = FIRST_ONSET_S + calm_days * DAY_S
+    onset_s = onset_after(calm_days)
     scenario = replace(
         SCENARIOS["forest"],
         duration_s=(end_s := onset_s + days * DAY_S),
@@ -88,6 +92,8 @@ def generate(names, seed, calm_days, days, make_shots=None, deafness=None):
         drops.append(noises.drizzle(fleet, DRIZZLE_S, scenario.stream(seed, "drizzle")))
         spells.append(("rain", DRIZZLE_S))
     false += [noises.later(each, onset_s) for each in drops]
+    if "beat-at-boot" in names:
+        false.append(_beats_at_boot(fleet))
     for name in sorted(names & noises.SOURCES.keys()):
         heard.append(noises.sounded(name, forest, onset_s, scenario.stream(seed, name)))
         spells += [("birdsong", noises.SOURCES[name][0])] * name.endswith("chorus")
@@ -117,6 +123,15 @@ def _shots(forest, names, from_s, seed):
         )
         arrivals = arrivals.take(is_crack | ~(is_hasty & np.isin(pairs, pairs[is_crack])))
     return Heard(events, arrivals)
+
+
+def _beats_at_boot(fleet):
+    """An array sends a heartbeat a second after it starts. Only its placement of that time will keep it."""
+    boots = [change for change in fleet.changes if change.what == "reboot"]
+    boot, placement = np.nonzero(np.array([[each.array] for each in boots]) == fleet.array)
+    time_s, count = np.array([each.time_s + 1 for each in boots])[boot], len(boot)
+    toward = np.tile([1.0, 0, 0], (count, 1))
+    return Arrivals.sourceless(placement, HEARTBEAT, np.full(count, OTHER), time_s, toward, np.zeros(count))
 
 
 def _with_retriggers(arrivals, rng):

@@ -91,7 +91,7 @@ def write_site(pulses: list[Pulse], middle_m: Floats, folder: Path) -> None:
             print(f"{name},{lat:.8f},{lon:.8f},{accuracy_m:.3f},{z_m:.2f}", file=file)
 
 
-def locate(pulses: list[Pulse]) -> list[dict[str, Any]]:
+def locate(pulses: list[Pulse], env: dict[str, str] | None = None) -> list[dict[str, Any]]:
     """Return the last line of each event that is left located, with `at_m` in the data's coordinates."""
     middle_m = np.mean([pulse["at_m"] for pulse in pulses], axis=0)
     with tempfile.TemporaryDirectory() as name:
@@ -100,6 +100,7 @@ def locate(pulses: list[Pulse]) -> list[dict[str, Any]]:
         subprocess.run(
             [sys.executable, "-m", "soundfix", *command.split()],
             cwd=name,
+            env=env,
             check=True,
             stdout=subprocess.DEVNULL,
         )

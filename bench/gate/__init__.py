@@ -1,0 +1,1 @@
+"""The gate, which refuses a change that does harm on new worlds."""
