@@ -8,8 +8,11 @@
 A report that could not be delivered while it was fresh joins the backlog. That is sent beside the fresh
 reports, oldest first and at a low priority, so new sounds are on time as soon as an outage is over.
 
-The queue is in memory, and has no bound. A gateway that must outlast its own restart also keeps each report
-on its disk until `on_receipt` names it, and puts what is left again when it starts.
+A refusal that can pass, such as that of an expired token, is a stall like any other. A report is given up
+only if the site refuses it for its content, or if it is the oldest of a full backlog.
+
+The queue is in memory. A gateway that must outlast its own restart also keeps each report on its disk until
+`on_receipt` names it, and puts what is left again when it starts.
 """
 
 import asyncio
@@ -21,7 +24,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
-from soundfix.client import Client, Unreachable
+from soundfix.client import Client, Refused, Unreachable
 
 _FRESH_S = 2.0  # A report that has waited so long, besides a usual answer, is too late for a prompt location.
 _NEWEST_S = 0.5  # After a longer outage only so long's worth is fresh, as all gateways send it at once.
@@ -32,8 +35,24 @@ _LEAST_GAP_S = 0.05
 _FEW_REPORTS = 250  # So many fit in the 64 KiB that a node reads most cheaply.
 _MOST_REPORTS = 1000  # A node takes a larger request of recent reports for a sign of overload.
 _BACKLOG_REQUESTS = 8  # A backlog goes in larger requests only if it needs more than so many.
+MOST_BACKLOG = 500_000  # That is about 250 MB, and months of a quiet gateway's reports.
+_DROPPED_SHARE = 0.01  # So much of a full backlog goes at once, so that `on_stall` hears of it seldom.
+_FIRST_RETRY_S, _LONGEST_RETRY_S = 1.0, 10.0  # A refused request is sent again after so long.
+_ABOUT_CONTENT = (400, 413, 415, 422)
 
 Key = TypeVar("Key")
+
+
+class Denied(Unreachable):
+    """A node refused a request for a cause that an admin can end, such as an expired token."""
+
+
+class Overflowed(Unreachable):
+    """The backlog was full, so its oldest reports were dropped. `on_receipt` will never name their `keys`."""
+
+    def __init__(self, keys: Sequence[Any]) -> None:
+        super().__init__(f"the backlog is full, so its oldest {len(keys)} reports were dropped")
+        self.keys = keys
 
 
 class _TaskGroup(Protocol):
@@ -48,10 +67,11 @@ class _Queued(NamedTuple, Generic[Key]):
 
 
 class Forwarder(Generic[Key]):
-    """Its requests are tasks of the group, which so ends once all is acknowledged, or fails with `Refused`.
+    """Its requests are tasks of the group, which so ends once all is acknowledged.
 
     `on_receipt` is given the keys of a request's reports, the Unix time when it was sent, and its receipt.
-    `on_stall` hears of each request that no node took, and that will be sent again.
+    `on_stall` hears of each request that no node took, and that will be sent again, and of a full backlog.
+    To give up instead, raise an exception there.
     """
 
     def __init__(
@@ -72,6 +92,7 @@ class Forwarder(Generic[Key]):
         """When each request of fresh reports was sent that still awaits its answer."""
         self._may_send = asyncio.Event()
         self._is_sending = self._is_draining = False
+        self._retry_s = _FIRST_RETRY_S
 
     def put(self, line: bytes, key: Key) -> None:
         """Take a report, as a line of JSON with its line end. The key is anything that names it."""
@@ -110,6 +131,9 @@ class Forwarder(Generic[Key]):
     def _put_off(self, reports: Sequence[_Queued[Key]]) -> None:
         for report in reports:
             heapq.heappush(self._backlog, report)
+        if (excess := len(self._backlog) - MOST_BACKLOG) > 0:
+            count = excess + round(_DROPPED_SHARE * MOST_BACKLOG)
+            self._on_stall(Overflowed([heapq.heappop(self._backlog).key for _ in range(count)]))
         if not self._is_draining:
             self._is_draining = True
             self._tasks.create_task(self._drain())
@@ -122,12 +146,34 @@ class Forwarder(Generic[Key]):
         self._is_draining = False
 
     async def _post(self, reports: Sequence[_Queued[Key]], *, is_backlog: bool) -> None:
-        body, sent_s = b"".join([each.line for each in reports]), time.time()
+        sent_s = time.time()
         try:
             with self._batch.trying(len(reports)) if is_backlog else contextlib.nullcontext():
-                receipt = await self._client.post(body, is_backlog=is_backlog)
+                receipt = await self._offer(b"".join([each.line for each in reports]), is_backlog)
         except Unreachable as error:
             self._on_stall(error)
+            if isinstance(error, Denied) and is_backlog:
+                wait_s, self._retry_s = self._retry_s, min(2 * self._retry_s, _LONGEST_RETRY_S)
+                await asyncio.sleep(wait_s)
             self._put_off(reports)
-        else:
+            return
+        self._retry_s = _FIRST_RETRY_S
+        if not isinstance(receipt, Refused):
             self._on_receipt([each.key for each in reports], sent_s, receipt)
+        elif len(reports) == 1:
+            rejection = {"line": 1, "error": str(receipt)}
+            self._on_receipt([reports[0].key], sent_s, {"accepted": 0, "rejected": [rejection]})
+        else:
+            for half in (reports[: len(reports) // 2], reports[len(reports) // 2 :]):
+                await self._post(half, is_backlog=is_backlog)
+
+    async def _offer(self, body: bytes, is_backlog: bool) -> Any:
+        """Return the receipt, or the refusal of a whole body for its content. Raises `Unreachable`."""
+        try:
+            return await self._client.post(body, is_backlog=is_backlog)
+        except Refused as refusal:
+            if refusal.status not in _ABOUT_CONTENT or not body:
+                raise Denied(str(refusal)) from refusal
+            # A proxy that is set up wrongly gives those statuses too, but also to a request with no reports.
+            await self._offer(b"", is_backlog)
+            return refusal

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ import soundfile
 
 from bench.audio import forest
 from tests.support.detect.detect_command import COMMAND, MICS, audio, run  # noqa: F401
-from tests.support.web.scripted import Node
+from tests.support.web.scripted import Node, wait_for
 
 # ruff: noqa: F811
 
@@ -59,6 +60,23 @@ def test_a_file_that_is_sent_twice_is_stored_once(tmp_path):
             "a1"
         ]
         assert "401" in run("shot.wav", "--to", node.url, "--token", "wrong").stderr
+
+
+def test_a_live_stream_keeps_its_reports_until_its_token_is_renewed(tmp_path, audio):
+    (tmp_path / "node").mkdir()
+    with Node(tmp_path / "node") as node:
+        asked = json.dumps({"role": "device", "arrays": None, "expires": time.time() + 2})
+        issued = node.ask("POST", "/v1/tokens", asked).json
+        wait_for(lambda: node.ask("POST", "/v1/reports", b"", token=issued["token"]).status == 401)
+        command = [sys.executable, "-m", "soundfix", *COMMAND, "-", "--raw", "s16le", "--rate", "48000"]
+        command += ["--to", node.url, "--token", issued["token"]]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            process.stdin.write((32767 * audio).astype("<i2").tobytes())
+            process.stdin.close()
+            assert b"401" in process.stderr.readline()
+            assert node.ask("PATCH", f"/v1/tokens/{issued['id']}", '{"expires": "90d"}').status == 200
+            assert process.wait() == 0
+        assert len(node.ask("GET", "/v1/reports").body.splitlines()) == 1
 
 
 def test_the_user_s_classifier_labels_or_drops_each_sound(tmp_path):

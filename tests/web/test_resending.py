@@ -6,6 +6,7 @@ import itertools
 import time
 from collections import Counter
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
@@ -227,4 +228,59 @@ def test_a_backlog_goes_in_requests_that_a_slow_link_can_carry(monkeypatch):
 
     answer = Server.answer
     monkeypatch.setattr(Server, "answer", carry)
+    with_servers(1, test)
+
+
+@pytest.mark.parametrize("status", [301, 400, 401, 403, 404, 413])
+def test_a_forwarder_keeps_its_queue_while_every_request_is_refused(status, monkeypatch):
+    async def test(urls, server):
+        server.statuses, receipts, stalls = itertools.repeat(status), {}, []
+        async with Client(urls, "device", HASTY) as gateway, asyncio.TaskGroup() as tasks:
+            queue = Forwarder(
+                gateway, tasks, lambda keys, _, said: receipts.update({keys[0]: said}), stalls.append
+            )
+            queue.put(b"shot\n", 1)
+            await until(lambda: len(stalls) >= 3)
+            server.statuses = itertools.repeat(200)
+        assert receipts == {1: {"rejected": []}} and str(status) in str(stalls[0])
+
+    monkeypatch.setattr(forwarder, "_FIRST_RETRY_S", 0.01, raising=False)
+    with_servers(1, test)
+
+
+def test_a_forwarder_gives_up_only_the_report_that_spoils_a_request(monkeypatch):
+    async def judge(server, request):
+        is_spoiled = b"13" in (await request.read()).split()
+        return (
+            web.json_response({"error": "too large"}, status=413)
+            if is_spoiled
+            else await answer(server, request)
+        )
+
+    async def test(urls, server):
+        receipts = []
+        async with Client(urls, "device", HASTY) as gateway, asyncio.TaskGroup() as tasks:
+            queue = Forwarder(gateway, tasks, lambda keys, _, said: receipts.append((keys, said)), print)
+            for number in range(40):
+                queue.put(b"%d\n" % number, number)
+        assert [int(line) for body, _ in server.requests for line in body] == [*range(13), *range(14, 40)]
+        assert [key for keys, _ in receipts for key in keys] == list(range(40))
+        assert [keys for keys, said in receipts if "too large" in str(said)] == [[13]]
+
+    answer = Server.answer
+    monkeypatch.setattr(Server, "answer", judge)
+    with_servers(1, test)
+
+
+def test_a_full_backlog_drops_its_oldest_reports_and_names_them(monkeypatch):
+    async def test(urls, _):
+        acknowledged, stalls = [], []
+        async with Client(urls, "device", HASTY) as gateway, asyncio.TaskGroup() as tasks:
+            queue = Forwarder(gateway, tasks, lambda keys, *_: acknowledged.extend(keys), stalls.append)
+            for number in range(3000):
+                queue.put(b"%d\n" % number, number)
+        dropped = [key for stall in stalls for key in stall.keys]
+        assert dropped + sorted(acknowledged) == list(range(3000)) and 1400 < len(acknowledged) <= 1500
+
+    monkeypatch.setattr(forwarder, "MOST_BACKLOG", 500)
     with_servers(1, test)

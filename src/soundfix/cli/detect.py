@@ -1,9 +1,7 @@
 """`soundfix detect`: an array's audio, turned into reports."""
 
-import asyncio
 import pkgutil
 import sys
-import threading
 import time
 from collections.abc import Iterator
 from dataclasses import replace
@@ -16,13 +14,13 @@ import soundfile
 
 from soundfix.cli.logs import log_to_stderr
 from soundfix.cli.options import LocalPath, ca_option, trusting
-from soundfix.client import Client, ClientOptions, Refused
+from soundfix.cli.sending import send
+from soundfix.client import ClientOptions
 from soundfix.detect.audio_files import RAW_FORMATS, open_audio
 from soundfix.detect.clips import ClipFolder
 from soundfix.detect.detector import BLOCK_S, Classifier, Detector, DetectorOptions
 from soundfix.detect.directions import spans
 from soundfix.formats.microphones import parse_microphones
-from soundfix.formats.text import plain
 from soundfix.formats.times import format_time, parse_time
 from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
@@ -145,7 +143,7 @@ def detect(
         if urls and token:
             log_to_stderr("detect")
             batches = map(_with_ages, batches) if audio.is_file() else batches
-            asyncio.run(_send(batches, urls, token, ClientOptions(tls=trusting(ca))))
+            send(batches, urls, token, ClientOptions(tls=trusting(ca)), is_live=not audio.is_file())
         else:
             for batch in batches:
                 click.echo(msgspec.json.Encoder().encode_lines(batch), nl=False)
@@ -212,33 +210,3 @@ def _with_ages(reports: list[Report]) -> list[Report]:
     """The site would otherwise take a recording's sounds for live ones, heard by a clock that is slow."""
     now_s = time.time()
     return [msgspec.structs.replace(each, age_s=round(max(now_s - each.time, 0.0), 3)) for each in reports]
-
-
-async def _send(
-    batches: Iterator[list[Report]], urls: tuple[str, ...], token: str, options: ClientOptions
-) -> None:
-    """The audio is read on a thread of its own, so that none is lost while the site cannot be reached."""
-    loop, queue = asyncio.get_running_loop(), asyncio.Queue[list[Report] | Exception | None]()
-
-    def read() -> None:
-        try:
-            for batch in batches:
-                loop.call_soon_threadsafe(queue.put_nowait, batch)
-            loop.call_soon_threadsafe(queue.put_nowait, None)
-        except Exception as error:  # It is raised again below, once the reports before it are sent.
-            loop.call_soon_threadsafe(queue.put_nowait, error)
-
-    threading.Thread(target=read, daemon=True).start()
-    async with Client(urls, token, options) as client:
-        while True:
-            items = [await queue.get(), *(queue.get_nowait() for _ in range(queue.qsize()))]
-            reports = [report for item in items if isinstance(item, list) for report in item]
-            try:
-                for rejection in await client.send(reports):
-                    _warn(f"A report was refused: {plain(rejection.error)}")
-            except Refused as error:
-                raise click.ClickException(plain(str(error))) from error
-            if isinstance(items[-1], Exception):
-                raise items[-1]
-            if items[-1] is None:
-                return

@@ -114,6 +114,8 @@ class _Posting(Sender):
         self._note(reports, sent_s, receipt)
 
     def _warn(self, error: Unreachable) -> None:
+        if isinstance(error.__cause__, Refused):
+            raise error.__cause__  # A simulation has nothing to lose by ending.
         if time.time() - self._warned_s > _WARNING_PERIOD_S:
             self._warned_s = time.time()
             _LOG.warning("No node is taking reports; still trying. %s", error)
