@@ -26,6 +26,7 @@ from tests.support.connectors.uplinks import (
     stored,
     until_connected,
 )
+from tests.support.open_bugs import open_bug
 from tests.support.web.scripted import Node, wait_for
 
 __all__ = ["broker"]
@@ -100,7 +101,7 @@ def test_damage_to_the_held_uplinks_is_listed(tmp_path, monkeypatch):
         wait_for(lambda: b"was damaged" in node.ask("GET", "/v1/device-faults").body)
 
 
-@pytest.mark.xfail(strict=True, reason="A node that reaches no other has only its own disk")
+@open_bug("A node that reaches no other has only its own disk")
 def test_a_held_uplink_outlasts_the_only_disk_that_has_it(tmp_path, monkeypatch):
     hold_and_damage(tmp_path, monkeypatch)
     with Node(tmp_path) as node:
@@ -119,7 +120,7 @@ def test_a_break_of_the_only_subscription_at_qos_0_is_a_problem(broker, tmp_path
         wait_for(lambda: b"chirpstack may have been lost" in node.ask("GET", "/v1/problems").body)
 
 
-@pytest.mark.xfail(strict=True, reason="A broker keeps no copy of an uplink at QoS 0")
+@open_bug("A broker keeps no copy of an uplink at QoS 0")
 def test_an_uplink_at_qos_0_outlasts_a_break_of_every_subscription(broker, tmp_path):
     for seq in (1, 3):
         with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
@@ -195,3 +196,24 @@ def test_a_copy_of_an_uplink_that_the_log_has_raises_no_alarm_once_its_token_is_
         wait_for(lambda: metric(node, "held_reports") == 0)
         assert not metric(node, "uplinks_total", outcome="dropped")
         assert node.ask("GET", "/v1/withdrawals").json["withdrawals"] == []
+
+
+@pytest.mark.parametrize("was_emptied", [False, True])
+@pytest.mark.parametrize("num_kept", [1000, 37])
+def test_a_node_that_lost_its_disk_has_not_covered_another_s_full_queue(was_emptied, num_kept):
+    values = {}
+
+    async def share_value(key, value):
+        values[key] = value
+
+    nodes = [SimpleNamespace(name=name, alive=True) for name in ("away", "lone")]
+    service = SimpleNamespace(
+        now_s=time.time, known_values=lambda _: values, share_value=share_value, health=lambda: nodes
+    )
+    for service.name, ago_s, emptied, kept in (("away", 100, False, num_kept), ("lone", 1e6, was_emptied, 0)):
+        asyncio.run(share_breaks(service, {"forest": Breaks(None)}))
+        (breaks := Breaks(None)).note_stop(time.monotonic() - ago_s, was_emptied=emptied)
+        breaks.resumed(True, kept)
+        breaks.subscribed(object())
+        asyncio.run(share_breaks(service, {"forest": breaks}))
+    assert len(list(recent_losses(service))) == (was_emptied and num_kept == 1000)

@@ -149,7 +149,8 @@ def test_a_node_that_reaches_no_other_leaves_the_second_copy_with_the_broker(bro
         wait_for(lambda: len(stored(node)) == 30)
 
 
-def test_without_a_spare_connection_such_a_node_acknowledges_rather_than_stall(broker, tmp_path, monkeypatch):
+@pytest.fixture
+def no_spare(monkeypatch):
     connect = mqtt_link.Link.connect
 
     async def only_lasting(link, *others, lasting):
@@ -157,10 +158,36 @@ def test_without_a_spare_connection_such_a_node_acknowledges_rather_than_stall(b
             raise mqtt_link.NotAdmitted("it refuses that id")
         return await connect(link, *others, lasting=lasting)
 
-    monkeypatch.setattr(mqtt, "_MAX_UNACKNOWLEDGED", 10)
     monkeypatch.setattr(mqtt_link.Link, "connect", only_lasting)
+
+
+def test_without_a_spare_connection_such_a_node_acknowledges_rather_than_stall(
+    broker, tmp_path, monkeypatch, no_spare
+):
+    monkeypatch.setattr(mqtt, "_MAX_UNACKNOWLEDGED", 10)
     with Node(tmp_path, brokers=[broker.settings("chirpstack")], place=Place(0, 3, 3)) as node:
         until_connected(node)
         monkeypatch.setattr(node.service, "submit", refuse)
         publish(broker, range(30))
         wait_for(lambda: metric(node, "held_reports") == 30)
+        wait_for(lambda: b"from its one disk" in node.ask("GET", "/v1/device-faults").body)
+
+
+def test_without_a_spare_connection_a_broker_with_room_still_keeps_the_second_copy(
+    broker, tmp_path, monkeypatch, no_spare
+):
+    """It gives up only the oldest uplink, by which it learns that the broker is not waiting for room."""
+    monkeypatch.setattr(mqtt, "_SPARE_OPENS_S", 0)
+    given = {"brokers": [broker.settings("chirpstack")], "place": Place(0, 3, 3)}
+    for name in ("lost", "new"):
+        (tmp_path / name).mkdir()
+    with monkeypatch.context() as patch, Node(tmp_path / "lost", **given) as node:
+        until_connected(node)
+        patch.setattr(node.service, "submit", refuse)
+        publish(broker, range(60))
+        wait_for(lambda: metric(node, "held_reports") == 60)
+        (link,) = node.radios._subscriptions[0]._connection.working
+        wait_for(lambda: link.num_acknowledged)
+        assert link.num_acknowledged == 1
+    with Node(tmp_path / "new", **given) as node:
+        wait_for(lambda: len(stored(node)) == 59)

@@ -10,6 +10,7 @@ that reaches none of its site's others withholds them, so that the broker's is t
 A connection that falls silent may be stalled, and then TCP still brings its uplinks, or it may be dead. So it
 is kept for minutes, and meanwhile a spare connection takes the new uplinks. It does so too while
 acknowledgements are withheld, since a broker then soon sends no more, and drops what its queue cannot hold.
+If the broker refuses a spare, the node withholds only as many as that broker's window allows.
 """
 
 import asyncio
@@ -63,7 +64,7 @@ _KEEPALIVE_S = 120
 _SHORTER_KEEPALIVES_S = (60, 30, 10)  # Under 3.1.1 a broker can only refuse one that is too long for it.
 _PING_EVERY_S = 3.0  # A connection that brings nothing between two pings gets a spare.
 _SPARE_LINGER_S = 10.0  # It stays this much longer, for the uplinks that are on their way through it.
-_SPARE_OPENS_S = 2.0  # Acknowledgements are withheld for no longer than this without one.
+_SPARE_OPENS_S = 2.0  # One that has not opened by then is not counted on.
 _SUBSCRIBE_S = 120.0
 _RECONNECT_S = 1.0
 _COMPLAIN_EVERY_S = 300.0
@@ -74,6 +75,10 @@ _FULL_RETRY_S = 0.2
 _CONNECT_S = 10.0
 _SLICE_MESSAGES = 100  # About 2 ms of work, after which the node's other work has its turn.
 _FEW_NODES = 3  # With no more, one node would take every uplink in any case, so by default all do.
+_ONE_DISK = (
+    "a node that reached no other had to acknowledge uplinks from its one disk, since the broker refused its "
+    "second connection: allow the client ids that end in `.spare`"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -197,6 +202,7 @@ class Subscription:
                     self._uplinks.faults.note(taker._sender.name, array, cause)
                 if message.packet_id:
                     self._owed.append((held, message))
+                    message.link.window.note_message(len(self._owed), time.monotonic())
                     self._is_owing.set()
                 if not (count := (count + 1) % _SLICE_MESSAGES):
                     await asyncio.sleep(0)
@@ -238,9 +244,11 @@ class Subscription:
         while True:
             await self._is_owing.wait()
             await hold.until(lambda: self._is_next(hold.may_confirm))
-            withholds = not self._is_next(hold.needs_no_copy) and self._connection.ask_for_spare()
-            due = []
-            while self._owed and self._is_next(hold.needs_no_copy if withholds else hold.may_confirm):
+            withholds, due = not self._is_next(hold.needs_no_copy), []
+            if withholds and not self._connection.ask_for_spare():
+                due = self._release()
+                withholds = not due
+            while self._owed and self._is_next(hold.needs_no_copy):
                 due.append(self._owed.popleft()[1])
             for link, messages in itertools.groupby(due, lambda message: message.link):
                 link.acknowledge(messages)
@@ -248,6 +256,16 @@ class Subscription:
                 self._is_owing.clear()
             elif withholds:
                 await asyncio.sleep(_FULL_RETRY_S)
+
+    def _release(self) -> list[Message]:
+        """Return the messages that must be acknowledged from one disk, for the broker to send any more."""
+        count = self._owed[0][1].link.window.release(len(self._owed), time.monotonic())
+        released: list[Message] = []
+        while len(released) < count and self._is_next(self._uplinks.hold.may_confirm):
+            released.append(self._owed.popleft()[1])
+        if released:
+            self._uplinks.faults.note(self._sender.name, None, _ONE_DISK)
+        return released
 
     def _is_next(self, is_safe: Callable[[Held], bool]) -> bool:
         """Return whether the oldest message that is owed an acknowledgement may have it."""

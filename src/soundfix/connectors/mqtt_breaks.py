@@ -22,8 +22,9 @@ _LEAST_QUEUE = 100  # Mosquitto 1 kept so many messages for a session by default
 _QUEUE_SLACK = 0.02  # Some live uplinks come with those that were kept.
 
 _Span = tuple[float, float]
-Cause = Literal["qos_0", "forgotten", "overflowed"]
-"""The uplinks were at QoS 0, the broker no longer had the session, or the session's queue was full."""
+Cause = Literal["qos_0", "forgotten", "overflowed", "emptied"]
+"""The uplinks were at QoS 0, the broker no longer had the session, the session's queue was full, or the node
+came back with an empty disk, and so without what it had acknowledged."""
 
 
 class _Shared(msgspec.Struct, frozen=True):
@@ -53,10 +54,12 @@ class Breaks:
         self._first_s: float | None = None
         self._first_cause: Cause = "qos_0"
         self._stopped_s: float | None = None
+        self._was_emptied = False
 
-    def note_stop(self, stopped_s: float) -> None:
-        """The node's last run ended at about this time. Only the first call counts."""
-        self._stopped_s = stopped_s if self._stopped_s is None else self._stopped_s
+    def note_stop(self, stopped_s: float, *, was_emptied: bool) -> None:
+        """By its disk, the node's last run ended at about this time. Only the first call counts."""
+        if self._stopped_s is None:
+            self._stopped_s, self._was_emptied = stopped_s, was_emptied
 
     def count_stop(self, *, was_subscribed: bool) -> None:
         """Take the time from then to the first subscription for a break, if that run had this broker."""
@@ -66,7 +69,7 @@ class Breaks:
             return
         stopped_s, self._stopped_s = self._stopped_s or math.inf, math.inf
         if stopped_s < self._first_s:
-            self._add_gap(stopped_s, self._first_s, self._first_cause)
+            self._add_gap(stopped_s, self._first_s, "emptied" if self._was_emptied else self._first_cause)
             # In a group, the broker has long since given a stopped node's share to the others.
             if self.group is None:
                 self._add(stopped_s, self._first_s)
@@ -118,9 +121,9 @@ def note_stops(service: Service, by_broker: Mapping[str, Breaks]) -> None:
     # A break whose end it knows of was over by then, so a rolling restart of a quiet site is no loss.
     ends_s = [end_s for each in shared for _, end_s in each.spans_s]
     ends_s += [end_s for each in shared for _, end_s, _ in each.gaps_s]
-    ago_s = service.now_s() - max([float(service.heard["received_s"].max(initial=0.0)), *ends_s])
+    known_s = max([float(service.heard["received_s"].max(initial=0.0)), *ends_s])
     for breaks in by_broker.values():
-        breaks.note_stop(time.monotonic() - ago_s)
+        breaks.note_stop(time.monotonic() - service.now_s() + known_s, was_emptied=not (shared or known_s))
 
 
 async def share_breaks(service: Service, by_broker: Mapping[str, Breaks]) -> None:

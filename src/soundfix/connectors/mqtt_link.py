@@ -17,6 +17,8 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties, VariableByteIntegers
 from paho.mqtt.reasoncodes import ReasonCode
 
+from soundfix.connectors.mqtt_window import Window
+
 _NEVER_EXPIRES = 0xFFFFFFFF
 _EXPIRES_NOW = b"\0\5\x11\0\0\0\0"  # a normal disconnection, with a Session Expiry Interval of 0
 _MAX_UNREAD_BYTES = 64 << 20  # Beyond this the broker must keep them. No longer packet can be read.
@@ -76,6 +78,7 @@ class Link(asyncio.Protocol):
         """Whether its session outlasts it."""
         self.num_kept = self.num_acknowledged = 0
         """How many messages have come at QoS 1, and how many of them have been acknowledged."""
+        self.window = Window()
         self.heard_s = time.monotonic()
         """When anything last came."""
         self._receive, self._max_unacknowledged = receive, max_unacknowledged

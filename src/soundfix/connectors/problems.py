@@ -75,6 +75,8 @@ _LOSSES: dict[Cause, str] = {
     "nodes' sessions: have it store them on its disk, and not let them expire",
     "overflowed": "Uplinks from the broker {broker} may have been lost at {time}, since its queue for the "
     "nodes seems to have been full: raise its limit, which in mosquitto is `max_queued_messages`",
+    "emptied": "Uplinks from the broker {broker} may have been lost with the disks of the nodes that had "
+    "acknowledged them",
 }
 _NOUNS = {"regions": "region", "arrays": "array", "devices": "device"}
 _NODE_LASTS_S = 120.0  # longer than a restart
