@@ -40,7 +40,7 @@ test: lint install
 	scripts/get-seaweedfs
 	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -m "not alone" --numprocesses=auto --maxprocesses=20 --dist=loadfile --no-loadscope-reorder
 	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -m alone --numprocesses=2 --dist=loadfile tests/cluster
-	if scripts/get-etcd --debian-13; then PATH="$(CURDIR)/.tools/debian-13:$$PATH" $(BIN)/pytest --numprocesses=auto --maxprocesses=8 $(ETCD_TESTS); fi
+	if scripts/get-etcd --debian-13; then PATH="$(CURDIR)/.tools/debian-13:$$PATH" $(BIN)/pytest --numprocesses=auto --maxprocesses=8 $(ETCD_TESTS); else test -z "$$CI"; fi
 
 # PyOcto needs NumPy 1, and OpenSoundscape's dependencies include PyTorch, so the peers stay out of .venv.
 .tools/peers/installed: .venv/installed

@@ -2,8 +2,13 @@
 
 `--record-times` writes the seconds of each file that it runs into that list. A file that is not listed counts
 as quick. Times are by file, because the tests of a file share their costly fixtures.
+
+It also keeps the run from passing by default: an expected failure must be strict and name its exception, and
+under CI a program that some tests need must be there, though elsewhere those tests are skipped without it.
 """
 
+import os
+import shutil
 from collections import Counter
 from pathlib import Path
 
@@ -14,6 +19,7 @@ TIMES = TESTS / "times.txt"
 SLOW_S = 8
 # Shorter files go by their number of tests, which mixes the folders, so that few sites run at once.
 EARLY_S = 60
+PROGRAMS = ("chromium", "etcd", "mosquitto", "strace", "weed")
 
 pytest.register_assert_rewrite("tests.support")
 recorded_s = {TESTS / name: int(seconds) for seconds, name in map(str.split, TIMES.read_text().splitlines())}
@@ -26,6 +32,18 @@ def is_slow(path):
 
 def pytest_addoption(parser):
     parser.addoption("--record-times", action="store_true", help="write each file's time to tests/times.txt")
+
+
+def pytest_configure():
+    if os.environ.get("CI") and (missing := [name for name in PROGRAMS if not shutil.which(name)]):
+        raise pytest.UsageError(f"CI may skip no test for want of a program: install {', '.join(missing)}")
+
+
+def pytest_runtest_setup(item):
+    """The run is ended, since such a mark would excuse any failure of its test."""
+    for mark in item.iter_markers("xfail"):
+        if not (mark.kwargs.get("strict") and mark.kwargs.get("raises")):
+            pytest.exit(f"{item.nodeid} has an expected failure that is not strict, or names no exception", 1)
 
 
 def pytest_ignore_collect(collection_path, config):

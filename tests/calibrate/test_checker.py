@@ -11,6 +11,7 @@ from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
 from tests.support.calibrate.checker import START_S, calibrated_site, faults, fewest_in_use
 from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, present, true_xy
+from tests.support.open_bugs import open_bug
 
 TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few sounds have shown the fault")
 
@@ -42,9 +43,7 @@ def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
 
 
 # These two lie near the limit. Rounding may carry one over it.
-@pytest.mark.xfail(
-    strict=False, reason="so slight a fault leaves most reports matched, and takes longer to prove"
-)
+@open_bug("so slight a fault leaves most reports matched, and takes longer to prove")
 @pytest.mark.parametrize("name", ["crack 150 m", "bend 60 m"])
 def test_a_slight_or_smooth_fault_stops_being_published_within_half_a_minute(name):
     world, good = calibrated_site()
@@ -146,7 +145,7 @@ def test_a_ridge_that_stops_most_sound_all_along_is_no_crack():
     assert examined
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a crack, so the frame is parted")
+@open_bug("it cannot be told from a crack, so the frame is parted")
 def test_a_ridge_that_no_sound_crosses_is_no_crack():
     world, good = calibrated_site()
     sound = world.events["position_m"][world.origins["event"], :2] @ [1, 1j]

@@ -11,6 +11,7 @@ from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, u
 from tests.support.calibrate.clock_steps import feed_of, steps_of
 from tests.support.calibrate.driving import Drive, grove
 from tests.support.calibrate.outages import Troubles
+from tests.support.open_bugs import open_bug
 
 WORLD = grove(1, 1500.0)
 HEARTBEAT_S = SCENARIOS["grove"].heartbeat_s
@@ -22,9 +23,7 @@ def quiet(troubles):
     return troubles.hush(240, but_every_s=200, heartbeats=False)
 
 
-UNPROVEN = pytest.mark.xfail(
-    strict=True, reason="the counters skip too far to prove that time went back, so it may be a queue"
-)
+UNPROVEN = open_bug("the counters skip too far to prove that time went back, so it may be a queue")
 
 
 @pytest.mark.parametrize(
@@ -102,9 +101,7 @@ def errors_of_a_queued_sound_s(troubles, until_s):
     [
         (None, 890),
         (np.arange(0, 60, 2), 790),
-        pytest.param(
-            None, 790, marks=pytest.mark.xfail(strict=True, reason="no clock can say that it is late")
-        ),
+        pytest.param(None, 790, marks=open_bug("no clock can say that it is late")),
     ],
 )
 def test_a_queued_sound_from_arrays_that_have_rebooted_keeps_its_time(arrays, until_s):

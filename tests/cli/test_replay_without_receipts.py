@@ -3,12 +3,12 @@
 import json
 
 import numpy as np
-import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
 from soundfix.model import earth
 from tests.support.calibrate.woods import ORIGIN, lat_lon
+from tests.support.open_bugs import open_bug
 
 START_S, SPAN_S, NUM_ARRAYS = 1_799_000_000, 7200, 12
 
@@ -77,6 +77,6 @@ def test_true_clocks_locate_the_first_sounds(tmp_path):
     assert len(errors) == 8 and (errors > 1).sum() <= 1
 
 
-@pytest.mark.xfail(strict=True, reason="Sounds alone find unknown clocks only once there are about 20.")
+@open_bug("Sounds alone find unknown clocks only once there are about 20.")
 def test_a_few_sounds_are_located_although_the_starts_are_seconds_out(tmp_path):
     assert (replayed(tmp_path, 8, 2.0)[0] < 1).sum() >= 7

@@ -22,6 +22,7 @@ from tests.support.cluster.service import stored_reports
 from tests.support.cluster.simulated_faults import read_everything
 from tests.support.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
 from tests.support.cluster.withdrawals import HONEST, ROGUE, send
+from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import START_S, report
 from tests.support.web.locating import calibration, heartbeats, shot, spot
 
@@ -375,7 +376,7 @@ def test_a_new_leader_owes_only_the_newest_copies_unless_older_ones_have_come(la
     assert owed_from <= span.start <= late_id < 800_000 < span.stop
 
 
-TOO_LATE = pytest.mark.xfail(strict=True, reason="the locators wait only 1 s for a copy")
+TOO_LATE = open_bug("the locators wait only 1 s for a copy")
 
 
 @pytest.mark.parametrize("lag_s", [0.01, 0.4, pytest.param(3.0, marks=TOO_LATE)])

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from bench.promises.distant import distant_running
+from bench.promises.faults import _SLOW_SYNC_MS
 from tests.support.cluster.sites import ENVIRONMENT, Site, eventually
 
 SATELLITE_S = 0.6
@@ -20,9 +21,11 @@ class SlowSite(Site):
         self.nodes, self.tokens = [{"url": url} for url in site.urls.values()], site.tokens
         self.machines = list(machines.values())
 
+    def members(self, machines):
+        return [member.pid for machine in machines for member in machine._children("--election-timeout")]
+
     def election_timeouts_ms(self):
-        members = [member for machine in self.machines for member in machine._children("--election-timeout")]
-        commands = (Path(f"/proc/{member.pid}/cmdline").read_text() for member in members)
+        commands = (Path(f"/proc/{pid}/cmdline").read_text() for pid in self.members(self.machines))
         return [
             int(each) for command in commands for each in re.findall(r"--election-timeout=(\d+)", command)
         ]
@@ -72,13 +75,20 @@ def test_a_site_is_founded_by_satellite_and_its_timeouts_follow_the_links_both_w
         site.assert_every_report_is_kept_once()
 
 
-@pytest.mark.xfail(strict=False, reason="on a slow disk, etcd holds an election now and then")
+@pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, OSError),  # A call in an election is refused, or times out.
+    reason="etcd's members are restarted to lengthen their timeouts, and hold an election now and then",
+)
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("strace"), reason="it needs root and strace")
 def test_a_site_runs_steadily_with_one_slow_disk_and_another_node_down(tmp_path, monkeypatch):
     with slow_site(tmp_path, monkeypatch, starts_far=False) as site:
         site.report(site.nodes[0])
+        members = site.members(site.machines[:2])
         site.machines[1].slow_disk()
         site.machines[2].kill()
-        del site.nodes[2]
+        del site.nodes[2], site.machines[2]
         site.assert_steady(site.nodes)
         site.assert_every_report_is_kept_once()
+        eventually(lambda: sum(each > _SLOW_SYNC_MS for each in site.election_timeouts_ms()) == 2)
+        assert site.members(site.machines) == members, "the site had no majority while a member restarted"

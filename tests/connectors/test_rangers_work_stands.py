@@ -14,6 +14,7 @@ from soundfix.connectors.earthranger import event_id
 from tests.support.connectors.alerts import count, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.support.connectors.outbox import DAY_S, Run
 from tests.support.connectors.tools_end_right import alert_of, send
+from tests.support.open_bugs import open_bug
 from tests.support.web.maps import Axes, adopt, beat, shot
 from tests.support.web.scripted import Author, wait_for
 
@@ -121,9 +122,7 @@ def test_details_that_are_saved_between_a_look_and_an_edit_are_pointed_out(site)
     assert "replaced a change to the details" in note
 
 
-@pytest.mark.xfail(
-    strict=True, reason="EarthRanger has no conditional write, so the entry is only pointed out"
-)
+@open_bug("EarthRanger has no conditional write, so the entry is only pointed out")
 def test_a_location_that_is_set_between_a_look_and_an_edit_stays(site):  # noqa: F811
     author = Author()
     send(site, "er", alert_of("opened", first := author.line()))

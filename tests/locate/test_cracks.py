@@ -22,6 +22,7 @@ from tests.support.locate.forest import (
     sigmas2,
     standing,
 )
+from tests.support.open_bugs import open_bug
 
 
 def among_rifles():
@@ -135,7 +136,7 @@ def test_lines_made_of_the_cracks_of_a_fast_bullet_that_soon_strikes_hold_the_mu
     assert share_missed(after_shots_with_no_bullet(), 950.0, 500.0) <= 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="three cracks and no other report can fit a bang as well as a bullet")
+@open_bug("three cracks and no other report can fit a bang as well as a bullet")
 def test_lines_made_of_the_only_three_cracks_of_a_sites_first_bullet_hold_the_muzzle():
     assert share_missed(after_shots_with_no_bullet(), 700.0, 400.0) <= 0.05
 

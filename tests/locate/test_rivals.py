@@ -3,10 +3,10 @@
 from functools import cache
 
 import numpy as np
-import pytest
 
 from soundfix.locate.locator import Locator
 from tests.support.locate.forest import START_S, forest, hear, numbered, play
+from tests.support.open_bugs import open_bug
 
 SITE = forest()
 NUM_BURSTS = 3000
@@ -35,7 +35,7 @@ def test_one_report_each_of_three_shots_seldom_makes_a_line():
     assert count_chance_triples() <= NUM_BURSTS / 100
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/chance-triples.md")
+@open_bug("journal/bugs/chance-triples.md")
 def test_one_report_each_of_three_shots_never_makes_a_line():
     assert count_chance_triples() == 0
 

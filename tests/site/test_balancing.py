@@ -13,6 +13,7 @@ from soundfix.site.balancing.blocks import Block, Blocks
 from soundfix.site.balancing.grouping import OVERFULL
 from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartOptions, count_reports
 from soundfix.site.balancing.planning import is_small, peak_arrays
+from tests.support.open_bugs import open_bug
 from tests.support.site.ground import PEAK_HZ, Ground
 
 MOST_HZ, MOST_ARRAYS = OVERFULL * PartOptions().load_hz, OVERFULL * PartOptions().arrays
@@ -180,7 +181,7 @@ def test_the_lasting_load_outlasts_a_lull():
     assert lasting_hz > 0.75
 
 
-@pytest.mark.xfail(strict=True, reason="journal/not-shipped/shedding.md: one part still has two fifths of it")
+@open_bug("journal/not-shipped/shedding.md: one part still has two fifths of it")
 def test_a_sudden_crowd_in_one_corner_is_shared_out_within_ten_seconds():
     """The corner is a sixteenth of the site, and makes twelve times its reports."""
     ground, loads = Ground(24_000, 16), Loads(PartOptions().settle_s)

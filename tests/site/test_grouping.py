@@ -8,6 +8,7 @@ from soundfix.locate.proposal import Fix, Proposal, Sort
 from soundfix.simulator.truth import make_world
 from soundfix.site.feed.grouping import Incidents
 from soundfix.site.feed.incidents import summarise
+from tests.support.open_bugs import open_bug
 from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
 from tests.support.site.lasting import stretch
 from tests.support.site.site import Run
@@ -132,6 +133,6 @@ def test_an_old_line_that_is_read_again_does_not_hide_its_incident_s_place_in_a_
     assert known.choose(replace(newer, event="e3", incident=None, time=116.0), None, []) == line.incident
 
 
-@pytest.mark.xfail(strict=True, reason="a vehicle is awaited for only 30 s, or others would join it")
+@open_bug("a vehicle is awaited for only 30 s, or others would join it")
 def test_a_vehicle_that_was_out_of_hearing_for_a_minute_carries_on_its_incident():
     assert incidents(stretch(1, range(8)), stretch(2, range(10, 18), time_s=160.0, x_m=450.0))[0] == [0, 0]

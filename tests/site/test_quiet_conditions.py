@@ -3,6 +3,7 @@
 import pytest
 
 from bench.quiet_conditions.trial import Tally, run_trial
+from tests.support.open_bugs import open_bug
 from tests.support.site.doubts import ghost_doubts, lines_of
 
 SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
@@ -31,7 +32,7 @@ def test_the_shots_of_a_young_map_s_volleys_are_located_within_2_s_of_their_thir
     assert counts["prompt"] >= 0.95 * counts["shots"] > 20
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/chance-bangs-on-vague-clocks.md")
+@open_bug("journal/bugs/chance-bangs-on-vague-clocks.md")
 @pytest.mark.parametrize(
     ("name", "seed", "days"), [("drifting-storm", 3002, 1.5), ("thin-chorus", 1001, 1), ("fair", 1001, 1)]
 )
