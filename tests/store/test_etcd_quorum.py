@@ -7,8 +7,9 @@ from types import SimpleNamespace
 import pytest
 from aetcd import rpc
 
-from soundfix.store.log.etcd import EtcdLog
+from soundfix.store.log.etcd import EtcdLog, LogReplaced
 from soundfix.store.log.etcd_quorum import Quorum
+from soundfix.store.log.interface import Unavailable
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.simulation import Loop
 
@@ -17,6 +18,8 @@ ELECTION_TIMEOUT_S = 0.1
 
 class Scripted:
     """A member whose reads are at revision 12, however far its log has got."""
+
+    stamp = b"origin"
 
     def __init__(self, leading=False, term=2):
         self.term = term
@@ -215,3 +218,49 @@ def test_only_a_majority_with_another_stamp_shows_that_the_cluster_was_replaced(
         assert quorum.replaced.done() == (num_others == 2)
 
     asyncio.run(test())
+
+
+class Replaced(Scripted):
+    """Another cluster has taken its address, so its connection is new and has shown no stamp."""
+
+    def __init__(self):
+        super().__init__()
+        self.origin, self.written = b"origin", []
+
+    def replace(self):
+        self.origin, self.stamp, self.revision = b"other", None, 2
+
+    async def read_origin(self, timeout_s):
+        self.stamp = self.origin
+        return self.origin, SimpleNamespace(raft_term=2, revision=self.revision)
+
+    async def put(self, _, value):
+        self.written.append(value)
+        return self.revision
+
+
+@pytest.mark.parametrize("call", [EtcdLog.head, lambda log: log.append(b"old")], ids=["head", "append"])
+def test_nothing_is_written_to_a_cluster_that_has_replaced_this_one(call):
+    async def test():
+        log = EtcdLog(members := [Replaced(), Replaced(), Replaced()], b"origin", 0, ELECTION_TIMEOUT_S)
+        await log.until_connected()
+        for member in members:
+            member.replace()
+        with pytest.raises(Unavailable):
+            await call(log)
+        assert not any(member.written for member in members)
+        await log.close()
+
+    asyncio.run(within_deadline(test()))
+
+
+def test_the_wait_for_a_majority_ends_once_the_cluster_has_been_replaced():
+    async def test():
+        for member in (members := [Replaced(), Replaced(), Replaced()]):
+            member.replace()
+        log = EtcdLog(members, b"origin", 0, ELECTION_TIMEOUT_S)
+        with pytest.raises(LogReplaced):
+            await log.until_connected()
+        await log.close()
+
+    asyncio.run(within_deadline(test()))

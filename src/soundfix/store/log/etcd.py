@@ -6,7 +6,7 @@ revisions are the dense positions, its history is the log, and compaction is tri
 The watch is only a fast path: etcd 3.4's watches can skip, repeat or go silent, and one that starts in the
 past blocks its member's writes. It therefore always starts at the present, and whatever it does not deliver
 is read by revision. While a node is paused, another cluster can take this one's addresses. So every watch and
-every read is checked against the stamp.
+every read is checked against the stamp, and a write goes only over a connection that has shown it.
 
 `head` is a write too, an empty one. Raft orders it after everything that was committed before it was sent,
 whatever has been paused meanwhile, which etcd's reads have not always been.
@@ -51,6 +51,7 @@ _FEWEST_TICKS_TO_RESEND, _MOST_TICKS_TO_RESEND = 2, 16
 # In the quorum's ticks: a watch that trails the head for this long is replaced.
 _TICKS_TO_REWATCH = 10
 _RESTING_TICKS_TO_REWATCH = 100  # Reads by revision bring the records meanwhile.
+_REPLACED = "the replicas have founded or restored a site while this node ran"
 
 # Writes through a member, and gives the revision.
 _Send = Callable[[Member], Awaitable[int]]
@@ -130,7 +131,7 @@ class EtcdLog:
             if batch:
                 after = (last := batch[-1])[0]
                 yield batch
-        raise LogReplaced("the replicas have founded or restored a site while this node ran")
+        raise LogReplaced(_REPLACED)
 
     async def _still_has(self, entry: Entry) -> bool:
         """Returns false if no member can say just now. Raises InputError if another has its position."""
@@ -178,7 +179,9 @@ class EtcdLog:
         return self._quorum.leader if self.connected else None
 
     async def until_connected(self) -> None:
-        await self._quorum.until_connected()
+        """Raises `LogReplaced` if that can no longer happen."""
+        if not await self._quorum.until_connected():
+            raise LogReplaced(_REPLACED)
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -213,15 +216,15 @@ class EtcdLog:
 
     async def _send_copy(self, send: _Send, member: Member) -> int | None:
         """Returns the position, or None after a pause if the member refused."""
-        sent_s = time.monotonic()
-        try:
-            position = await send(member) + self._position_from_revision
-        except rpc.AioRpcError:
-            await asyncio.sleep(self._quorum.tick_s)
-            return None
-        self._writes_s.append(time.monotonic() - sent_s)
-        self._known = max(self._known, position)
-        return position
+        if await self._quorum.may_write_through(member):
+            with contextlib.suppress(rpc.AioRpcError):
+                sent_s = time.monotonic()
+                position = await send(member) + self._position_from_revision
+                self._writes_s.append(time.monotonic() - sent_s)
+                self._known = max(self._known, position)
+                return position
+        await asyncio.sleep(self._quorum.tick_s)
+        return None
 
     async def _answer_heads(self) -> None:
         """One write serves all who asked before it was sent."""
@@ -248,8 +251,7 @@ class EtcdLog:
                 self._wake_followers()
 
     async def _keep_watching(self) -> None:
-        while True:
-            await self._quorum.until_connected()
+        while await self._quorum.until_connected():
             member = self._quorum.member
             watching = asyncio.create_task(self._watch(member))
             try:

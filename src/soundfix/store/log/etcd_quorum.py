@@ -88,11 +88,22 @@ class Member:
         self.cluster = rpc.ClusterStub(self.channel)
         self.lease = rpc.LeaseStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
+        self._last_shown: tuple[object, bytes | None] = (None, None)
+
+    @property
+    def stamp(self) -> bytes | None:
+        """What `read_origin` last found over the connection that is open now.
+
+        A connection ends with the server's process, so a call that is made at once goes to that cluster.
+        """
+        connection, stamp = self._last_shown
+        return stamp if connection is not None and connection is self.channel.connection else None
 
     async def read_origin(self, timeout_s: float) -> tuple[bytes | None, Any]:
         """Returns the stamp, if it has been written, and the answer's header. It needs a majority."""
         answer = await self.kv.Range(READ_STAMP, timeout=timeout_s)
-        return stamp_in(answer), answer.header
+        self._last_shown = self.channel.connection, (stamp := stamp_in(answer))
+        return stamp, answer.header
 
     async def catch_up(self, timeout_s: float | None = None) -> int:
         """Returns the revision, once the member has applied all that was committed before this call."""
@@ -165,9 +176,11 @@ class Quorum:
         if not self.connected:
             raise Unavailable("this node cannot reach a majority of the replicas")
 
-    async def until_connected(self) -> None:
-        while not self.connected:
+    async def until_connected(self) -> bool:
+        """Returns false once the cluster has been `replaced`."""
+        while not (self.connected or self.replaced.done()):
             await asyncio.wait([self._changed])
+        return not self.replaced.done()
 
     async def wait_for(self, calls: Iterable[asyncio.Task[Any]], timeout_s: float | None = None) -> bool:
         """Waits until a call ends or may have been lost to a change. Returns false on a timeout."""
@@ -209,6 +222,13 @@ class Quorum:
             return self.recognizes(member, (await member.read_origin(timeout_s))[0])
         except rpc.AioRpcError:
             return False
+
+    async def may_write_through(self, member: Member) -> bool:
+        """Returns whether a write that is sent at once reaches this cluster, and no other in its place."""
+        while member.stamp != self._stamp:
+            if not await self.shows_stamp(member, _READ_TIMEOUT_S):
+                return False
+        return True
 
     def disconnect(self) -> None:
         self.connected = False

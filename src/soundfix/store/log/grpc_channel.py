@@ -35,6 +35,11 @@ class Channel:
         self._failure: str | None = None
         self._tried = asyncio.Event()
 
+    @property
+    def connection(self) -> Connection | None:
+        """The one that a call would use at once, if any is open."""
+        return self._connection if self._connection and self._connection.is_open else None
+
     def unary_unary(
         self, path: str, request_serializer: _Serialize, response_deserializer: _Deserialize, **_: object
     ) -> Callable[..., Awaitable[Any]]:
@@ -93,14 +98,14 @@ class Channel:
             await asyncio.wait([self._connecting])
 
     async def _connected(self) -> Connection:
-        while not (self._connection and self._connection.is_open):
+        while not (connection := self.connection):
             if self._failure:
                 raise AioRpcError(StatusCode.UNAVAILABLE, details=self._failure)
             if self._connecting is None:
                 self._tried.clear()
                 self._connecting = asyncio.create_task(self._connect())
             await self._tried.wait()
-        return self._connection
+        return connection
 
     async def _connect(self) -> None:
         while True:
