@@ -85,6 +85,10 @@ def _feed_through(site, cursor):
     return lines
 
 
+def _num_segments(folder):
+    return sum(path.suffix != ".parity" for path in folder.glob("*-segments/reports-*"))
+
+
 def _live_earlier_days(site, kept):
     """Stores one report on each, and makes a backup once the day before has been sealed."""
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
@@ -96,7 +100,7 @@ def _live_earlier_days(site, kept):
         try:
             _report(site, "early", "device")
             folder = Path(site.nodes[0]["dir"])
-            eventually(lambda day=day, folder=folder: len(list(folder.glob("*-segments/reports-*"))) == day)
+            eventually(lambda day=day, folder=folder: _num_segments(folder) == day)
             since = ["--since", kept / _CHAIN[day - 1]] if day else []
             _soundfix("backup", kept / name, "--dir", site.folder, *since)
         finally:

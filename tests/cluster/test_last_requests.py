@@ -8,7 +8,7 @@ import pytest
 
 from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.cluster.giving_back import give_back
+from soundfix.cluster.giving_back import Parcel, take_parcel
 from soundfix.model.calibration import Calibration
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.machine import Ledger
@@ -58,7 +58,7 @@ def test_a_report_whose_token_has_been_revoked_since_is_kept_as_withdrawn(monkey
         node, token = cluster.nodes[0], token_id_of(hash_token("stolen"))
         assert cluster.call(node, node.service.revoke_token(token))
         kept = StoredReport(array="a1", boot=1, seq=1, time=START_S, kind="heartbeat", token=token)
-        cluster.call(node, give_back(node.service, [kept], is_doubtful=True))
+        cluster.call(node, take_parcel(node.service, node.archive, Parcel(reports=[kept])))
         assert [each["withdrawn"] for each in stored_reports(cluster, node)] == [True]
 
 

@@ -5,11 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.origin import Origin, adopt_origin, replaced_archives
-from soundfix.cluster.replaced_histories import DONE_FILE
 from soundfix.cluster.serving.writes import SERVICE_ITSELF
-from soundfix.cluster.splits import Splits
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
 from soundfix.store.ledger.marks import Mark, verdict_of
@@ -17,11 +13,8 @@ from soundfix.store.ledger.settings import hash_token, token_id_of
 from soundfix.store.queries.types import Query
 from soundfix.store.recovery.archive_files import (
     export_archive,
-    export_state,
-    import_archive,
-    read_state,
-    restore_archive,
 )
+from tests.support.cluster.giving_back import give_back, recover
 from tests.support.cluster.retention import ask
 from tests.support.cluster.simulation import Cluster
 from tests.support.cluster.withdrawals import HONEST, send
@@ -84,35 +77,6 @@ def verdicts(cluster):
     found = incidents(cluster)
     marks = ask(cluster, lambda service: service.marks.of(found))
     return [(verdict_of(own, each), len(own)) for own, each in zip(marks, found, strict=True)]
-
-
-def recover(cluster):
-    """Every node sets its history aside, and has yet to give it back."""
-    cluster.run(1)
-    for node in cluster.nodes:
-        node.stop()
-    cluster.run(1)
-    base, first = read_state(fork := cluster.folder / "fork").position, cluster.nodes[0]
-    for node in cluster.nodes:
-        adopt_origin(node.archive.parent, Origin(1, base))
-    restore_archive(fork, first.archive, cluster.wall_s, position=base)
-    for node in cluster.nodes[1:]:
-        export_state(first.archive, copy := cluster.folder / "copy")
-        import_archive(copy, node.archive)
-    cluster.base, cluster.records = base, []
-    cluster.start()
-
-
-def give_back(cluster, *numbers):
-    """Returns the `Splits` of the first of these nodes."""
-    found = []
-    for node in (cluster.nodes[number] for number in numbers):
-        found.append(Splits(NodeFolder(node.archive.parent, cluster.base)))
-        node.loop.create_task(found[-1].run(node.service))
-    folders = [cluster.nodes[number].archive.parent for number in numbers]
-    cluster.until(lambda: all(replaced_archives(each)[0].with_name(DONE_FILE).exists() for each in folders))
-    cluster.run(5)
-    return found[0]
 
 
 def test_every_kind_of_change_comes_back_once_beside_the_site_s_own(cluster):

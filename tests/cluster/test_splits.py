@@ -222,7 +222,9 @@ def test_a_split_node_that_comes_after_the_log_has_moved_on_keeps_what_only_it_h
     (aside,) = differing_archives(own.parent)
     assert check_archive(aside, whole=True)
     (ids,) = unshared_ids(aside, own, 2000)
-    assert [each.array for each in lacking_among(lacking.stored_reports(aside, ids), own, 0)] == ["only"]
+    # The withdrawn report is kept too, since the withdrawal may be cancelled.
+    found = lacking_among(lacking.stored_deliveries(aside, ids), own, 0)
+    assert [each.array for each in found] == ["only", "forged"]
 
 
 def test_a_split_site_mends_itself_and_every_node_gets_every_report(site):

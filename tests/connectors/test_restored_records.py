@@ -1,11 +1,15 @@
 """A restore takes the records of what tools were told back in time, but not the tools."""
 
+import asyncio
 import shutil
 import time
 
 from soundfix.cluster.backup.stopped import read_history
-from soundfix.cluster.backup.told_records import later_records, pages_of
+from soundfix.cluster.backup.told_records import LATE_PREFIX, later_records, pages_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.cluster.giving_back import take_parcel
+from soundfix.cluster.replaced_histories import precautions_of
+from soundfix.store.ledger.settings import VALUE_PREFIX
 from soundfix.store.recovery.archive_files import RESTORED_POSITION, restore_archive
 from tests.support.connectors.alerts import site, until_placed, until_served
 from tests.support.connectors.waking_the_right_ranger import phone
@@ -71,3 +75,47 @@ def test_a_restore_takes_the_records_of_later_alerts_from_the_history_that_survi
     ]
     beginnings = sorted(event["title"].split()[0] for event in site.ranger.all)
     assert beginnings == ["Gunshot,", "RECORD", "RETRACTED:"]
+
+
+def test_the_records_of_a_history_that_comes_after_the_new_log_began_are_taken_once(
+    site, phone, tmp_path_factory
+):
+    """The webhook is added in the replaced history, so the site gives it another key."""
+
+    def give_records():
+        for parcel in precautions_of(later, restored / ARCHIVE_FILE):
+            taking = take_parcel(node.service, restored / ARCHIVE_FILE, parcel)
+            asyncio.run_coroutine_threadsafe(taking, node._loop).result()
+        wait_for(
+            lambda: (
+                not any(
+                    key.startswith(VALUE_PREFIX + LATE_PREFIX) and each.value
+                    for key, each in dict(node.service.settings).items()
+                )
+            )
+        )
+        node.publish(node.line(100))
+        until_served(node)
+
+    site.edit('{name = "first"', '# {name = "first"')
+    with site.node() as node:
+        until_placed(node)
+        (kept,) = node.publish(node.line())
+        until_served(node)
+    backup = shutil.copytree(site.folder, tmp_path_factory.mktemp("backup") / "site") / ARCHIVE_FILE
+    site.edit('# {name = "first"', '{name = "first"')
+    with site.node() as node:
+        until_placed(node)
+        (lost,) = node.publish(node.line(900))
+        until_served(node)
+    later, restored = read_history(site.folder / ARCHIVE_FILE), tmp_path_factory.mktemp("restored")
+    restore_archive(backup, restored / ARCHIVE_FILE, time.time())
+    with Node(restored, log_base=RESTORED_POSITION, **node._connectors) as node:
+        give_records()
+        wait_for(lambda: "RECORD LOST: Gunshot" in phone.titles)
+        wait_for(lambda: ("incident.retracted", lost.incident) in site.first.news)
+        wait_for(lambda: [event["state"] for event in site.ranger.all].count("resolved") == 1)
+        wait_for(lambda: f"soundfix-{lost.incident}" not in site.tak.items)
+        give_records()
+    assert f"soundfix-{kept.incident}" in site.tak.items
+    assert phone.titles.count("RECORD LOST: Gunshot") == 1

@@ -1,60 +1,127 @@
-"""Gives the site what this node may have acknowledged, and the site's history lacks."""
+"""Takes into the site what another history may have acknowledged, and the site's own history lacks.
+
+Whatever the cause, such a history comes as a series of `Parcel`s, which `replaced_histories` makes. The
+result should be that of a site which had both histories from the start. So each report comes once for each
+token that brought it, and is judged by when it was first received. Taking a parcel twice changes nothing.
+"""
 
 import asyncio
 import logging
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
+from soundfix.cluster.backup.told_records import ToldPage, leave_for_couriers
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.last_requests import LastRequests, last_requests_files, read_last_requests
 from soundfix.cluster.files.origin import ARCHIVE_FILE, set_aside
+from soundfix.cluster.replaced_changes import TheirChanges, take_changes
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
-from soundfix.model.report import MAX_ARRAYS
+from soundfix.model.report import MAX_ARRAYS, Report
 from soundfix.store.ledger.senders import HELD_PREFIX, Sender
+from soundfix.store.ledger.settings import REVOKED_PREFIX, decode_token, token_keys
 from soundfix.store.queries.export import StoredReport
 from soundfix.store.recovery.lacking import lacking_among
+from soundfix.store.reports.first_receipts import GivenReport
 from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import Setting
 from soundfix.store.segments.directory import DAY_S
 
 _logger = logging.getLogger(__name__)
 
+Settings = Mapping[str, Setting]
 
-async def give_back(service: Service, lacking: Sequence[StoredReport], *, is_doubtful: bool = False) -> None:
-    """Store up to `MAX_REQUEST_REPORTS` reports. Raises `Unavailable` or `Overloaded`.
 
-    If they may never have been acknowledged, those that their token may no longer bring are withdrawn.
-    """
-    by_sender, now_s = defaultdict(list), service.now_s()
+class Parcel(msgspec.Struct, kw_only=True):
+    """A part of another history. The fields are in the order in which the site must take them."""
+
+    site: int = 0
+    restrictions: list[Setting] = []
+    """What admins took away there. It comes first, so that no withdrawn report counts even for a moment."""
+    told: list[ToldPage] = []
+    """What tools were told. They must drop those incidents, since the same sounds get new ones."""
+    reports: list[StoredReport] = []
+    """Each is one token's delivery."""
+    tokens: dict[str, Setting] | None = None
+    """That history's settings of those tokens, if it is known to have acknowledged the reports."""
+    changes: TheirChanges | None = None
+    """They come last, since a mark needs the sound that it is of."""
+
+
+async def take_parcel(service: Service, archive: Path, parcel: Parcel) -> int:
+    """Return how many reports and restrictions were new. Raises `Unavailable`, `Overloaded`, `OSError`."""
+    count = await service.take_away_as(parcel.site, parcel.restrictions) if parcel.restrictions else 0
+    if parcel.site == service.site:
+        await leave_for_couriers(service, parcel.told)
+    for start in range(0, len(parcel.reports), MAX_REQUEST_REPORTS):
+        reports = parcel.reports[start : start + MAX_REQUEST_REPORTS]
+        count += await _take_reports(service, archive, reports, parcel.tokens)
+    if parcel.changes:
+        await take_changes(service, archive, parcel.changes)
+    return count
+
+
+async def _take_reports(
+    service: Service, archive: Path, reports: list[StoredReport], theirs: Settings | None
+) -> int:
+    """Those that the site would have refused are stored as a `HELD_PREFIX` sender's, and withdrawn."""
+    await service.until_archived()
+    lacking = await asyncio.to_thread(lacking_among, reports, archive, CLIENT_PATIENCE_S)
+    keys, allowed, barred = token_keys(service.settings), [], []
     for report in lacking:
-        # Its age keeps the late receipt from being taken for a sign of its array's clock.
-        age_s = report.age_s
-        if report.received:
-            age_s = (age_s or 0.0) + max(now_s - report.received, 0.0)
-        by_sender[report.token or ""].append(replace(report, age_s=age_s))
-    for name, reports in by_sender.items():
-        # The token allowed them when they were acknowledged, but may have been revoked or limited since.
-        for sender in (name, HELD_PREFIX + name):
-            if reports and is_doubtful and sender != name:
-                await withdraw_from_now(service, sender)
-            refused = await service.submit(reports, Sender(sender, max_unplaced=MAX_ARRAYS))
-            reports = [reports[index] for index in refused]
-        if reports:
+        if report.token not in keys or _was_allowed(report, keys[report.token], service.settings, theirs):
+            allowed.append(report)
+        else:
+            barred.append(replace(report, token=HELD_PREFIX + report.token))
+    await _submit(service, allowed, are_held=False)
+    if barred:
+        barred = await asyncio.to_thread(lacking_among, barred, archive, CLIENT_PATIENCE_S)
+        await _submit(service, barred, are_held=True)
+    return len(allowed) + len(barred)
+
+
+def _was_allowed(report: StoredReport, key: str, ours: Settings, theirs: Settings | None) -> bool:
+    """Return whether it came before the revocation or the limit, if any, that bars it on the site now."""
+    token = decode_token(ours[key].value)
+    if token and (token.arrays is None or report.array in token.arrays):
+        return True
+    if theirs is None:
+        return False
+    when = None if token else ours.get(f"{REVOKED_PREFIX}{report.token}")
+    # A history that has this very bar took no such report after it, whatever its nodes' clocks said.
+    bar = [ours[key], when] if when else [ours[key]]
+    if all(each.key in theirs and theirs[each.key].value == each.value for each in bar):
+        return True
+    barred_s = token.limited_s if token else when and when.value and msgspec.msgpack.decode(when.value)
+    return bool(barred_s and report.first_received and report.first_received < barred_s)
+
+
+async def _submit(service: Service, reports: list[StoredReport], *, are_held: bool) -> None:
+    """The deliveries of one report keep their order, so that the same one counts as did before."""
+    turns, by_turn, now_s = Counter[object](), defaultdict(list), service.now_s()
+    for report in reports:
+        turns[identity := (report.array, report.boot, report.seq, report.time)] += 1
+        by_turn[turns[identity], report.token or ""].append(_as_given(report, now_s, are_held))
+    for (_, sender), given in sorted(by_turn.items()):
+        if are_held:
+            await withdraw_from_now(service, sender)
+        if refused := await service.submit(given, Sender(sender, max_unplaced=MAX_ARRAYS)):
             raise Unavailable(next(iter(refused.values())))
 
 
-async def give_lacking(
-    service: Service, reports: list[StoredReport], archive: Path, *, is_doubtful: bool
-) -> int:
-    """`give_back` those that the service's archive lacks, and return their number."""
-    await service.until_archived()
-    lacking = await asyncio.to_thread(lacking_among, reports, archive, CLIENT_PATIENCE_S)
-    await give_back(service, lacking, is_doubtful=is_doubtful)
-    return len(lacking)
+def _as_given(report: StoredReport, now_s: float, is_held: bool) -> Report:
+    """One that is held counts as received now, which is when its withdrawal begins."""
+    fields = {name: getattr(report, name) for name in Report.__struct_fields__}
+    if report.received:
+        # Its age keeps the late receipt from being taken for a sign of its array's clock.
+        fields["age_s"] = (report.age_s or 0.0) + max(now_s - report.received, 0.0)
+    fields["received"] = report.first_received or report.received or now_s
+    return Report(**fields) if is_held else GivenReport(**fields)
 
 
 async def give_back_last_requests(node_dir: Path, service: Service) -> None:
@@ -75,10 +142,7 @@ async def give_back_last_requests(node_dir: Path, service: Service) -> None:
 
 async def _repeat(service: Service, requests: LastRequests, archive: Path) -> None:
     await service.until_archived()
-    count = 0
-    for start in range(0, len(requests.reports), MAX_REQUEST_REPORTS):
-        reports = requests.reports[start : start + MAX_REQUEST_REPORTS]
-        count += await give_lacking(service, reports, archive, is_doubtful=True)
+    count = await take_parcel(service, archive, Parcel(reports=requests.reports))
     for put in requests.puts:
         count += await service.repeat(put)
     if count:

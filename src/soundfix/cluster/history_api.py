@@ -150,7 +150,8 @@ class HistoryApi:
         )
         for start in range(first_id, stop_id, step):
             ids, others = range(start, min(start + step, stop_id)), (self.roster.kinds, self.roster.senders)
-            chunk = await search(export_reports, ids, arrays, *others, self.census.withdrawals)
+            receipts = self._replica.ledger.applier.receipts.within(ids)
+            chunk = await search(export_reports, ids, arrays, *others, self.census.withdrawals, receipts)
             if start < self.retention.horizon.report_id:
                 raise Unavailable("some of these reports were deleted while they were being read")
             yield chunk

@@ -2,12 +2,14 @@
 
 A restore reads the histories of the nodes that are running when it begins. A node that comes later sets its
 own aside, and once it serves, makes any revocation, limit, withdrawal or retirement that the site lacks.
-It also brings the successor of an evidence key. A cancelled withdrawal is only shown as a fault, since an
-admin of the restored site may want that withdrawal, and repeating one that is in force leaves no trace.
+It also brings the successor of an evidence key, and the records of what tools were told. A cancelled
+withdrawal is only shown as a fault, since an admin of the restored site may want that withdrawal, and
+repeating one that is in force leaves no trace.
 """
 
 import asyncio
 import contextlib
+import functools
 import logging
 from pathlib import Path
 
@@ -15,7 +17,9 @@ import msgspec
 
 from soundfix.cluster.backup.stopped import History, read_survivors
 from soundfix.cluster.errors import RETRY_AFTER_S, Unavailable
-from soundfix.cluster.files.origin import archives_set_aside, write_durably
+from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside, write_durably
+from soundfix.cluster.giving_back import take_parcel
+from soundfix.cluster.replaced_histories import Handover, precautions_of
 from soundfix.cluster.service import Service
 from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
 
@@ -32,7 +36,7 @@ async def merge_set_aside(node_dir: Path, service: Service) -> None:
         if not done.exists():
             for history in await asyncio.to_thread(read_survivors, [done.parent]):
                 is_real = history.state.format >= _MARKS_TRIALS_FORMAT and not history.is_trial()
-                if is_real and (count := await _merge(history, service)):
+                if is_real and (count := await _merge(history, service, node_dir / ARCHIVE_FILE)):
                     _logger.warning("keeping %d later settings from %s", count, history.path)
                 withdrawals = read_all(history.settings, WITHDRAWAL_PREFIX, Withdrawal)
                 if is_real and (cancelled := [each for each in withdrawals if each.cancelled]):
@@ -62,10 +66,13 @@ def _name_uncancelled(noted: list[tuple[Path, Withdrawal]], service: Service) ->
     return None
 
 
-async def _merge(history: History, service: Service) -> int:
-    settings = [each for key, each in history.settings.items() if not history.has_withheld(key)]
+async def _merge(history: History, service: Service, archive: Path) -> int:
+    handover: Handover | None = None
     while True:
         with contextlib.suppress(Unavailable):
             if service.ready:
-                return await service.take_away_as(history.state.cursor_base, settings)
+                await service.until_archived()
+                handover = handover or Handover(await asyncio.to_thread(precautions_of, history, archive))
+                await handover.finish(functools.partial(take_parcel, service, archive))
+                return handover.count
         await asyncio.sleep(RETRY_AFTER_S)

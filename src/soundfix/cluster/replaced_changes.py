@@ -38,6 +38,7 @@ from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_al
 from soundfix.store.ledger.settings import RECEIPT_PREFIX, TOKEN_PREFIX, VALUE_PREFIX, Token, decode_token
 from soundfix.store.queries.marked_sounds import KnownIncident, describe_incident, find_incident
 from soundfix.store.queries.types import StoredIncident
+from soundfix.store.reports.first_receipts import FIRST_RECEIPTS_PREFIX
 from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
 from soundfix.store.schema.retention import DAYS_KEY, KEPT_PREFIX, days_of
 from soundfix.store.schema.state import Setting
@@ -66,13 +67,19 @@ class TheirChanges(msgspec.Struct, frozen=True):
     """What was added before this was given up on purpose, by a restore."""
 
 
-def read_changes(history: History, site_archive: Path, since_s: float) -> TheirChanges:
-    """It blocks."""
-    settings = {
+def own_settings(history: History) -> dict[str, Setting]:
+    """Return a history's settings, without most of those that no person made."""
+    unwanted = VALUE_PREFIX, RECEIPT_PREFIX, KEPT_PREFIX, FIRST_RECEIPTS_PREFIX
+    return {
         key: each
         for key, each in history.settings.items()
-        if not (key.startswith((VALUE_PREFIX, RECEIPT_PREFIX, KEPT_PREFIX)) or history.has_withheld(key))
+        if not (key.startswith(unwanted) or history.has_withheld(key))
     }
+
+
+def read_changes(history: History, site_archive: Path, since_s: float) -> TheirChanges:
+    """It blocks."""
+    settings = own_settings(history)
     with contextlib.closing(Archive(site_archive, 0)) as archive:
         ours, incidents = archive.settings(), {}
     with contextlib.closing(Archive(history.path, 0)) as archive:
@@ -239,10 +246,18 @@ class _Merge:
 
         if _outcome_key(identity) not in self._ours:
             try:
-                await fixes.edit(edited, new.by or "")
+                await fixes.repeat(edited, new, await asyncio.to_thread(self._undone, register, old, new))
             except InputError as error:
                 problem = f"{what} is refused: {error}"
         return await self._once(identity, lambda: problem)
+
+    def _undone(self, register: Register[Row], old: KeptSet[Row] | None, new: KeptSet[Row]) -> int | None:
+        """If their change was an undo, return the site's version of the change that it took back."""
+        version = old.first_version if old and new.made_as is not None else new.undoes
+        if version is None or (undone := register.kept(self._theirs.settings, version)) is None:
+            return None
+        same = (each for each in register.history(dict(self._ours)) if each.origin == undone.origin)
+        return next((each.first_version for each in same), None)
 
     async def _marks(self) -> AsyncIterator[str]:
         for name in marked_incidents(self._theirs.settings):

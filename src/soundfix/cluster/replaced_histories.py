@@ -3,7 +3,7 @@
 Replicas that were only cut off go on confirming reports after the site was recovered without them. A node
 that is still one of the site's sets such a history aside, and gives the reports back itself. A machine that
 was replaced sends them to a node of the later history before it exits, with the uplinks that it holds.
-Either way, `replaced_changes` then makes what people changed there.
+Either way the history goes as the same `parcels_of`, which `giving_back` takes.
 """
 
 import asyncio
@@ -11,7 +11,8 @@ import contextlib
 import functools
 import logging
 import sqlite3
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 
 import aiohttp
@@ -19,22 +20,23 @@ import msgspec
 
 from soundfix.cluster.backup.held_uplinks import held_reports
 from soundfix.cluster.backup.stopped import History, read_survivors
+from soundfix.cluster.backup.told_records import told_since
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.last_requests import last_requests_files, read_last_requests
 from soundfix.cluster.files.origin import Origin, load_origin, replaced_archives, write_durably
 from soundfix.cluster.files.settings import NodeSettings, Settings
-from soundfix.cluster.giving_back import give_lacking
+from soundfix.cluster.giving_back import Parcel, take_parcel
 from soundfix.cluster.quorum.channel import Peers
-from soundfix.cluster.replaced_changes import TheirChanges, read_changes, take_changes
+from soundfix.cluster.replaced_changes import own_settings, read_changes
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.store.archive.reader import Archive
-from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.queries.export import StoredReport, as_reports
+from soundfix.store.ledger.settings import REVOKED_PREFIX, token_keys
+from soundfix.store.queries.export import StoredReport
 from soundfix.store.recovery.archive_files import RESTORED_POSITION, ledger_after
-from soundfix.store.recovery.lacking import stored_reports, unshared_ids
+from soundfix.store.recovery.lacking import deliveries_since, stored_deliveries, unshared_ids
 from soundfix.store.schema.blocks import ArchiveDamaged
 
 DONE_FILE = "given-back"
@@ -43,19 +45,35 @@ UNREADABLE = (OSError, sqlite3.Error, ArchiveDamaged)
 
 _OLDEST_FORMAT = 4  # An earlier archive is readable only once a node has brought it up to date.
 _RETRY_S = 2.0
+_PAGES = 64  # A parcel has so many of the tools' records.
+_DAMAGED = "some of this machine's reports cannot be read, so the site may lack them: %s"
 
-Batch = Callable[[], list[StoredReport]]
-"""Reads up to `MAX_REQUEST_REPORTS` reports. It blocks, and raises one of `UNREADABLE`."""
+Pending = Parcel | Callable[[], Parcel]
+"""A parcel, or what reads one. That blocks, and raises one of `UNREADABLE`."""
 
 _logger = logging.getLogger(__name__)
 
 
-class _Given(msgspec.Struct):
-    """One request of a machine that was replaced."""
+class Handover:
+    """One history on its way to the site, in order."""
 
-    reports: list[StoredReport] = []
-    changes: TheirChanges | None = None
-    """They come last, since they may revoke the reports' tokens."""
+    def __init__(self, parcels: Iterable[Pending]) -> None:
+        self._left = deque(parcels)
+        self.count = 0
+        """The sum of what `send` has returned."""
+        self.damage: ArchiveDamaged | None = None
+        """What kept a parcel from being read. It does not hold the others back."""
+
+    async def finish(self, send: Callable[[Parcel], Awaitable[int]]) -> None:
+        """Send each parcel that is left. After an error, it can be called again."""
+        while self._left:
+            try:
+                parcel = await asyncio.to_thread(first) if callable(first := self._left[0]) else first
+            except ArchiveDamaged as error:
+                self.damage = error
+            else:
+                self.count += await send(parcel)
+            self._left.popleft()
 
 
 def owed_archives(node_dir: Path, site: int) -> dict[Path, float]:
@@ -74,44 +92,58 @@ def owed_archives(node_dir: Path, site: int) -> dict[Path, float]:
     return owed
 
 
-def batches_of(path: Path, other_path: Path, held: Sequence[StoredReport] = ()) -> list[Batch]:
-    """Return all that an archive and the end of its log may have beyond another. It blocks."""
-    last: list[StoredReport] = []
-    withdrawals: list[Withdrawal] = []
-    for history in read_survivors([path.parent]):
-        last, withdrawals = (
-            _reports_in_log(history),
-            read_all(history.settings, WITHDRAWAL_PREFIX, Withdrawal),
-        )
-    for each in last_requests_files(path.parent):
-        last += read_last_requests(each).reports
-    last += held
+def parcels_of(
+    path: Path, site_archive: Path, since_s: float | None, held: Sequence[StoredReport] = ()
+) -> list[Pending]:
+    """Return all that an archive, the end of its log and the `held` uplinks may have beyond the site's.
 
-    def counting(read: Batch) -> list[StoredReport]:
-        return [
-            report
-            for report in read()
-            if not any(
-                each.covers(report.token, report.array, report.received or 0.0) for each in withdrawals
-            )
-        ]
+    A history that only differed from the site's has no `since_s`. It followed the same log, so it has
+    nothing to give but reports. It blocks.
+    """
+    histories, step = read_survivors([path.parent]), MAX_REQUEST_REPORTS
+    first: list[Parcel] = []
+    last: list[Parcel] = []
+    with contextlib.closing(Archive(site_archive if since_s is None else path, 0)) as archive:
+        settings = archive.settings()
+    for history in histories if since_s is not None else ():
+        settings, first = history.settings, precautions_of(history, site_archive)
+        last = [Parcel(changes=read_changes(history, site_archive, since_s or 0.0))]
+    keys = token_keys(settings)
 
-    step = MAX_REQUEST_REPORTS
-    reads: list[Batch] = [
-        *(functools.partial(stored_reports, path, ids) for ids in unshared_ids(path, other_path, step)),
-        *(last[start : start + step].copy for start in range(0, len(last), step)),
+    def acknowledged(reports: list[StoredReport]) -> Parcel:
+        names = {each.token for each in reports if each.token in keys}
+        wanted = (key for name in names if name for key in (keys[name], REVOKED_PREFIX + name))
+        return Parcel(reports=reports, tokens={key: settings[key] for key in wanted if key in settings})
+
+    def stored(ids: range) -> Parcel:
+        return acknowledged(stored_deliveries(path, ids))
+
+    logged = [report for history in histories for report in _deliveries_in_log(history)]
+    files = last_requests_files(path.parent)
+    doubtful = [*(report for each in files for report in read_last_requests(each).reports), *held]
+    return [
+        *first,
+        *(functools.partial(stored, ids) for ids in unshared_ids(path, site_archive, step)),
+        *(acknowledged(logged[start : start + step]) for start in range(0, len(logged), step)),
+        *(Parcel(reports=doubtful[start : start + step]) for start in range(0, len(doubtful), step)),
+        *last,
     ]
-    return [functools.partial(counting, read) for read in reads]
+
+
+def precautions_of(history: History, site_archive: Path) -> list[Parcel]:
+    """Return the first parcels, which are owed even by a history that a restore has given up. It blocks."""
+    site, pages = history.state.cursor_base, told_since(history, site_archive)
+    return [
+        Parcel(site=site, restrictions=list(own_settings(history).values())),
+        *(Parcel(site=site, told=pages[at : at + _PAGES]) for at in range(0, len(pages), _PAGES)),
+    ]
 
 
 async def take_reports(service: Service, archive: Path, sent: bytes) -> bool:
     """Implement `TakeReports`."""
     with contextlib.suppress(Unavailable, Overloaded, *UNREADABLE):
-        given = msgspec.json.decode(sent, type=_Given)
-        if count := await give_lacking(service, given.reports, archive, is_doubtful=True):
-            _logger.warning("took %d reports that only a replaced machine had", count)
-        if given.changes:
-            await take_changes(service, archive, given.changes)
+        if count := await take_parcel(service, archive, msgspec.json.decode(sent, type=Parcel)):
+            _logger.warning("took %d reports and changes that only a replaced machine had", count)
         return True
     return False
 
@@ -131,8 +163,7 @@ async def hand_in(settings: Settings, node: NodeSettings) -> None:
     if done.exists() and done.read_bytes() == reached:
         return
     _logger.warning("this machine was replaced, and exits once it has given the site its reports")
-    batches: list[Batch] = []
-    changes: TheirChanges | None = None
+    handover: Handover | None = None
     async with contextlib.aclosing(Peers(identity_of(settings.keys, node.name))) as peers:
         while True:
             answers = (await peers.progress(others)).items()
@@ -144,17 +175,14 @@ async def hand_in(settings: Settings, node: NodeSettings) -> None:
                 return
             for taker in map(settings.node, takers):
                 try:
-                    if changes is None:
+                    if handover is None:
                         with folder.scratch_file() as copy:
                             await peers.fetch_archive(taker, copy)
-                            batches = await asyncio.to_thread(batches_of, folder.archive, copy, held)
-                            since_s = _restored_s(ready[taker.name].origin)
-                            changes = await asyncio.to_thread(read_changes, history, copy, since_s)
-                    while batches:
-                        given = _Given(await asyncio.to_thread(_read_past_damage, batches[0]))
-                        await peers.give_reports(taker, msgspec.json.encode(given))
-                        del batches[0]
-                    await peers.give_reports(taker, msgspec.json.encode(_Given(changes=changes)))
+                            whole = folder.archive, copy, _restored_s(ready[taker.name].origin), held
+                            handover = Handover(await asyncio.to_thread(parcels_of, *whole))
+                    await handover.finish(functools.partial(_send, peers, taker))
+                    if handover.damage:
+                        _logger.error(_DAMAGED, handover.damage)
                     write_durably(done, reached)
                     _logger.warning("the site has this machine's reports")
                     return
@@ -163,13 +191,9 @@ async def hand_in(settings: Settings, node: NodeSettings) -> None:
             await asyncio.sleep(_RETRY_S)
 
 
-def _read_past_damage(batch: Batch) -> list[StoredReport]:
-    """Damage in one batch must not keep the others back."""
-    try:
-        return batch()
-    except ArchiveDamaged as error:
-        _logger.error("some of this machine's reports cannot be read, so the site may lack them: %s", error)
-        return []
+async def _send(peers: Peers, taker: NodeSettings, parcel: Parcel) -> int:
+    await peers.give_reports(taker, msgspec.json.encode(parcel))
+    return len(parcel.reports)
 
 
 def _is_real(history: History, site: int) -> bool:
@@ -187,8 +211,6 @@ def _restored_s(origin: Origin) -> float:
     return 0.0 if origin.base > RESTORED_POSITION else origin.begun_s
 
 
-def _reports_in_log(history: History) -> list[StoredReport]:
+def _deliveries_in_log(history: History) -> list[StoredReport]:
     with contextlib.closing(Archive(history.path, 0)) as archive:
-        first_id, ledger = archive.state().next_report_id, ledger_after(archive, history.rest)
-        rows, roster = ledger.reports.by_id(first_id, ledger.state.next_report_id), ledger.roster
-    return list(as_reports(rows, roster.arrays.names, roster.kinds, roster.senders))
+        return deliveries_since(archive, ledger_after(archive, history.rest), archive.state().next_report_id)

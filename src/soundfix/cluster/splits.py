@@ -10,19 +10,17 @@ import functools
 import logging
 from pathlib import Path
 
-from soundfix.cluster.backup.stopped import read_survivors
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import differing_archives, replaced_archives, write_durably
-from soundfix.cluster.giving_back import give_lacking
-from soundfix.cluster.replaced_changes import PendingChanges, read_changes, take_changes
-from soundfix.cluster.replaced_histories import DONE_FILE, UNREADABLE, batches_of, owed_archives
+from soundfix.cluster.giving_back import take_parcel
+from soundfix.cluster.replaced_changes import PendingChanges
+from soundfix.cluster.replaced_histories import DONE_FILE, UNREADABLE, Handover, owed_archives, parcels_of
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.day_sums import ROUND_VALUE
 from soundfix.cluster.tasks import keep_running, running
-from soundfix.store.schema.blocks import ArchiveDamaged
 
-_GIVEN = "gave the site %d reports that only %s had"
+_GIVEN = "gave the site %d reports and changes that only %s had"
 _LOOK_EVERY_S = 1.0
 _RETRY_S = 60.0
 
@@ -80,33 +78,16 @@ class Splits:
 
     async def _give_back(self, service: Service, path: Path, since_s: float | None) -> int:
         """Only a replaced history has a `since_s`. Damage is raised once all that can be read is given."""
-        is_split = since_s is None
-        batches, count = await asyncio.to_thread(batches_of, path, self._folder.archive), 0
-        damage: ArchiveDamaged | None = None
+        archive = self._folder.archive
+        handover = Handover(await asyncio.to_thread(parcels_of, path, archive, since_s))
         while True:
             try:
-                while batches:
-                    try:
-                        reports = await asyncio.to_thread(batches[0])
-                    except ArchiveDamaged as error:
-                        reports, damage = [], error
-                    # A replaced history may have gone on taking a token that the site had revoked.
-                    count += await give_lacking(
-                        service, reports, self._folder.archive, is_doubtful=not is_split
-                    )
-                    del batches[0]
-                if since_s is not None:
-                    await self._give_changes(service, path, since_s)
-                if damage:
-                    raise damage
+                await handover.finish(functools.partial(take_parcel, service, archive))
+                if handover.damage:
+                    raise handover.damage
                 await service.barrier()
-                if is_split and (value := service.known_values(ROUND_VALUE).get(ROUND_VALUE)):
+                if since_s is None and (value := service.known_values(ROUND_VALUE).get(ROUND_VALUE)):
                     await service.share_value(ROUND_VALUE, value)
-                return count
+                return handover.count
             except (Unavailable, Overloaded):
                 await asyncio.sleep(RETRY_AFTER_S)
-
-    async def _give_changes(self, service: Service, path: Path, since_s: float) -> None:
-        for history in await asyncio.to_thread(read_survivors, [path.parent]):
-            changes = await asyncio.to_thread(read_changes, history, self._folder.archive, since_s)
-            await take_changes(service, self._folder.archive, changes)

@@ -15,6 +15,7 @@ from typing import NoReturn
 import msgspec
 from prometheus_client import CollectorRegistry, Counter, Gauge
 
+from soundfix.cluster.backup.told_records import LATE_PREFIX, ToldPage
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.tasks import Tasks, task_group
@@ -25,7 +26,7 @@ from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX, RESTORED_KEY
 from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
-from soundfix.connectors.told import Place, Records, ShownFlood, digest_of, page_of, pages_of
+from soundfix.connectors.told import Place, Records, ShownFlood, digest_of, lost_records, page_of, pages_of
 from soundfix.model.location import MayBe
 from soundfix.site.feed.doubts import VAGUE_M
 from soundfix.site.feed.incidents import Incident
@@ -192,11 +193,13 @@ class Courier:
     async def _keep_sending(self, outbox: Outbox, flood: Flood, tasks: Tasks) -> NoReturn:
         service, destination, shared_failure = self._service, self._destination, self._failure
         place, records = outbox.place, outbox.records
-        most_pages = 2 * _KEPT_PAGES
+        most_pages, may_have_late = 2 * _KEPT_PAGES, True
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
         while True:
             # Wrong ties may put a small site's sounds anywhere, and it can afford a record of each.
             sections = destination.sections if service.epochs.is_cut else ()
+            if may_have_late or service.has_setting(VALUE_PREFIX + LATE_PREFIX + place.address):
+                may_have_late = await self._take_late_pages(outbox)
             has_read = await self._read_feed(outbox, sections)
             if epoch != service.epoch:
                 epoch, has_moved = await service.restated_since(outbox.place.epoch, area_round(sections))
@@ -234,6 +237,23 @@ class Courier:
         # The place must be of the same moment as the records, so it is not taken until its turn has come.
         async with self._storing:
             await self._shelf.store(outbox.place, outbox.records)
+
+    async def _take_late_pages(self, outbox: Outbox) -> bool:
+        """Take some pages that a replaced history has left for this tool, and return whether it had any."""
+        service, flag = self._service, LATE_PREFIX + outbox.place.address
+        if service.has_setting(VALUE_PREFIX + flag):
+            await service.put_value(flag, None)
+        left = [*(await service.get_values(f"{flag}/")).items()][:_STORED_AT_ONCE]
+        for _, value in left:
+            page = msgspec.msgpack.decode(value, type=ToldPage)
+            fetched = await self._shelf.read(outbox.records, [page.number])
+            if outbox.unread_pages:
+                outbox.correct_also(fetched)
+            outbox.take_lost(lost_records(page.data, page.gaps), service.now_s())
+        if left:
+            await self._store(outbox)
+            await asyncio.gather(*(service.put_value(name, None) for name, _ in left))
+        return bool(left)
 
     async def _read_feed(self, outbox: Outbox, sections: Sequence[Section]) -> bool:
         """Give the outbox the next lines, and return whether there were any."""

@@ -8,7 +8,7 @@ import hashlib
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -289,6 +289,15 @@ class Records(dict[str, Told]):
             page: msgspec.msgpack.encode({name: self[name] for name in sorted(self._names[page])})
             for page in changed
         }
+
+
+def lost_records(page: bytes, gaps: Sequence[tuple[int, int]]) -> dict[str, Told]:
+    """Return the records, on a replaced history's page, of lost incidents that the tool may have."""
+    return {
+        name: told
+        for name, told in _decode_page(page).items()
+        if told.sent and any(start < number_of(name) <= stop for start, stop in gaps)
+    }
 
 
 def digest_of(address: str) -> str:

@@ -13,8 +13,9 @@ import msgspec
 from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ARCHIVE_FILE, LOG_END_FILE, write_durably
 from soundfix.store.archive.reader import Archive
-from soundfix.store.queries.export import StoredReport, as_reports
+from soundfix.store.queries.export import StoredReport
 from soundfix.store.recovery.archive_files import ledger_after
+from soundfix.store.recovery.lacking import deliveries_since
 from soundfix.store.schema.blocks import seal, unseal
 from soundfix.store.schema.records import GuardedPut, decode_entry
 
@@ -36,13 +37,13 @@ def keep_last_requests(node_dir: Path, end: LogEnd) -> None:
         return
     with contextlib.closing(Archive(node_dir / ARCHIVE_FILE, 0)) as archive:
         ledger, puts = ledger_after(archive, end.committed), []
-        first_id, roster = ledger.state.next_report_id, ledger.roster
+        first_id = ledger.take_changes().state.next_report_id
         for position, entry in doubtful:
             for record in ledger.begin_entry(position, entry) if position > ledger.state.position else ():
                 if ledger.apply(position, record).taken and isinstance(record, GuardedPut):
                     puts.append(record)
-        rows = ledger.reports.by_id(first_id, ledger.state.next_report_id)
-    if (reports := list(as_reports(rows, roster.arrays.names, roster.kinds, roster.senders))) or puts:
+        reports = deliveries_since(archive, ledger, first_id)
+    if reports or puts:
         write_durably(node_dir / _NAME.format(end.position), seal(LastRequests(reports, puts)))
 
 

@@ -74,6 +74,8 @@ class Spare(_Message):
 
     patches: list[tuple[int, bytes]]
     """Where each begins, and its bytes."""
+    flipped: list[bytes]
+    """The whole of each one's `flipped`, which is short."""
 
     @classmethod
     def between(cls, earlier: list[Withdrawn], later: list[Withdrawn]) -> "Spare":
@@ -84,15 +86,17 @@ class Spare(_Message):
             old, new = (np.frombuffer(each.spared.ljust(size, b"\0"), np.uint8) for each in (before, after))
             changed = np.flatnonzero(old != new).tolist() or [0]
             patches.append((changed[0], new[changed[0] : changed[-1] + 1].tobytes()))
-        return cls(patches)
+        return cls(patches, [each.flipped for each in later])
 
     def applied_to(self, withdrawals: Sequence[Withdrawn]) -> list[Withdrawn]:
         """Return the later ones, given the earlier."""
         return [
             msgspec.structs.replace(
-                each, spared=each.spared[:at].ljust(at, b"\0") + patch + each.spared[at + len(patch) :]
+                each,
+                spared=each.spared[:at].ljust(at, b"\0") + patch + each.spared[at + len(patch) :],
+                flipped=flipped,
             )
-            for each, (at, patch) in zip(withdrawals, self.patches, strict=True)
+            for each, (at, patch), flipped in zip(withdrawals, self.patches, self.flipped, strict=True)
         ]
 
 

@@ -39,7 +39,7 @@ from soundfix.store.ledger.senders import (
     read_all,
 )
 from soundfix.store.ledger.settings import TOKEN_PREFIX, token_id_of
-from soundfix.store.schema.records import Put, Record
+from soundfix.store.schema.records import GivenReports, Put, Record
 
 # Lapsing harms no real array, but each name leaves a row behind. At one quota a day those are few.
 LAPSE_S = 86_400.0
@@ -107,7 +107,15 @@ class Census:
         """Return one that is about to be stored, with the reports that it spares. Give notice of it first."""
         sparing = self._sparing_with(withdrawal)
         sparing.read_rest(self._ledger.state.next_report_id)
-        return next(each for each in sparing.withdrawals if each.name.startswith(withdrawal.id))
+        return next(each for each in self._found_by(sparing) if each.name.startswith(withdrawal.id))
+
+    def _found_by(self, sparing: WithdrawalExemptions) -> list[Withdrawn]:
+        """Copies are stored with their first receipts, so only reports need `flipped`."""
+        receipts = self._ledger.applier.receipts
+        return [
+            msgspec.structs.replace(each, flipped=receipts.flipped(each.since_s, each.until_s))
+            for each in sparing.withdrawals
+        ]
 
     def _sparing_with(self, withdrawal: Withdrawal) -> WithdrawalExemptions:
         stored = {each.id: each for each in read_all(self._ledger.settings, WITHDRAWAL_PREFIX, Withdrawal)}
@@ -200,10 +208,12 @@ class Census:
         if outcome.copies is not None:
             for sparing in (self._sparing, *self._ahead):
                 sparing.note(outcome.copies)
-            earlier, self.withdrawals = self.withdrawals, self._sparing.withdrawals
+            earlier, self.withdrawals = self.withdrawals, self._found_by(self._sparing)
             if self.withdrawals != earlier:
                 came_s = float(outcome.copies["received_s"].max())
                 self._lags.append((came_s, came_s - float(outcome.copies["first_s"].min())))
+        elif isinstance(record, GivenReports):
+            self.withdrawals = self._found_by(self._sparing)
         if isinstance(record, Put) and outcome.taken:
             revokes = record.key.startswith(TOKEN_PREFIX) and record.value is None
             if revokes or record.key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
@@ -235,7 +245,7 @@ class Census:
         stored = read_all(settings, WITHDRAWAL_PREFIX, Withdrawal)
         self._sparing = self._sparing_of(stored)
         self._sparing.read_rest(self._ledger.state.next_report_id)
-        self.withdrawals = self._sparing.withdrawals
+        self.withdrawals = self._found_by(self._sparing)
         self._ahead = [each for each in self._ahead if not {*each.plain} <= {*self._sparing.plain}]
         self._awaited: list[Withdrawal] = [each for each in stored if self._number_of(each) == _NOBODY]
         retirements = read_all(settings, RETIREMENT_PREFIX, Retirement)

@@ -108,6 +108,14 @@ class Fixes(Generic[Row]):
         """Put in force what `edit` makes of the present rows."""
         return await self._change(lambda old: Edited(edit(old.rows)), by, seen, caller)
 
+    async def repeat(
+        self, edit: Callable[[list[Row]], list[Row]], theirs: KeptSet[Row], undoes: int | None
+    ) -> None:
+        """Do the same for a change that another history made. It keeps its author and its time."""
+        await self._change(
+            lambda old: Edited(edit(old.rows), undoes=undoes), theirs.by or "", None, SERVICE_ITSELF, theirs
+        )
+
     async def share(self, is_own: Callable[[Row], bool], by: str, caller: Caller) -> None:
         """Note that an author has entered some present rows too, so that another's undo leaves them."""
         present = await self.in_force()
@@ -158,21 +166,34 @@ class Fixes(Generic[Row]):
 
     def _to_undo(self, present: KeptSet[Row], by: str, token: str | None) -> KeptSet[Row] | None:
         """A change that later ones have wholly replaced, or that others have made too, no longer stands."""
+        # The changes that were given back may have been made before the newest of this history's own.
+        newest = None
+        for made, first in self._standing(present, by, token):
+            newest = (made, first) if newest is None or first.made_s > newest[1].made_s else newest
+            if first.first_time is None:
+                break
+        return newest[0] if newest else None
+
+    def _standing(
+        self, present: KeptSet[Row], by: str, token: str | None
+    ) -> Iterator[tuple[KeptSet[Row], KeptSet[Row]]]:
+        """Yield the author's changes that stand, the last first, each also as it was at its first version."""
         undone, made = set[int](), present
         label: str | None = by
         while made.undo is not None:
+            first = self._kept(made.first_version)
             if made.undoes is not None:
                 undone.add(made.undoes)
-            elif made.first_version not in undone and self._kept(made.first_version).may_be_by(label, token):
+            elif made.first_version not in undone and first.may_be_by(label, token):
                 if made is present and not self._register.shared_rows(self._settings, made):
-                    return made
-                rows = self._register.rows(self._settings, present.pieces)
-                if self._taken_back(made, rows) != rows:
-                    return made
-            if (first := self._kept(made.first_version)).by == label and first.token not in (None, token):
+                    yield made, first
+                else:
+                    rows = self._register.rows(self._settings, present.pieces)
+                    if self._taken_back(made, rows) != rows:
+                        yield made, first
+            if first.by == label and first.token not in (None, token):
                 label = None  # Another token has had it, so the sets before that may be that one's.
             made = self._kept(made.undo)
-        return None
 
     def _taken_back(self, change: KeptSet[Row], rows: list[Row]) -> list[Row]:
         assert change.undo is not None
@@ -186,7 +207,12 @@ class Fixes(Generic[Row]):
         return kept
 
     async def _change(
-        self, edit: Callable[[FixSet[Row]], Edited[Row]], by: str, seen: int | None, caller: Caller
+        self,
+        edit: Callable[[FixSet[Row]], Edited[Row]],
+        by: str,
+        seen: int | None,
+        caller: Caller,
+        theirs: KeptSet[Row] | None = None,
     ) -> FixSet[Row]:
         register, plan = self._register, None
 
@@ -197,7 +223,11 @@ class Fixes(Generic[Row]):
             if plan.new is None:
                 return register.key
             new = msgspec.structs.replace(
-                plan.new, time=round(self._clock(), 3), by=by, token=caller.token_id
+                plan.new,
+                time=round(self._clock(), 3),
+                by=by,
+                token=theirs.token if theirs else caller.token_id,
+                first_time=theirs.made_s if theirs else None,
             )
             return Change(
                 register.key, _encode(new.pieces), beside=plan.beside | register.author_setting(new)

@@ -29,7 +29,14 @@ from soundfix.store.ledger.senders import (
     find_withdrawal,
     read_all,
 )
-from soundfix.store.ledger.settings import TOKEN_PREFIX, VALUE_PREFIX, Token, decode_token
+from soundfix.store.ledger.settings import (
+    REVOKED_PREFIX,
+    TOKEN_PREFIX,
+    VALUE_PREFIX,
+    Token,
+    decode_token,
+    token_keys,
+)
 from soundfix.store.queries.unfounded import unfounded_arrays
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.schema.records import GuardedPut
@@ -116,6 +123,9 @@ class SendersApi(SettingsApi):
             is_same = known.time == withdrawal.time and not (known.cancelled or withdrawal.cancelled)
             if is_same and withdrawal.places == "forget" != known.places:
                 return Change(key, _encode(msgspec.structs.replace(known, places="forget")))
+        if value and key.startswith(REVOKED_PREFIX):
+            is_earlier = msgspec.msgpack.decode(value, type=float) < (self._read(key, float) or math.inf)
+            return Change(key, value) if is_earlier else key
         if value and key == EVIDENCE_KEY:
             ours_all = self._replica.ledger.settings
             is_successor = not secret_in_force(ours_all) and replacement_of(value) not in ours_all
@@ -161,7 +171,7 @@ class SendersApi(SettingsApi):
         roster, archiver = self._replica.ledger.roster, self._replica.archiver
         if array is not None and array not in roster.arrays.index:
             raise InputError("no array has reported under that name")
-        if array is None and not (token and (token in roster.senders.index or token.startswith(HELD_PREFIX))):
+        if array is None and not (token and self._may_have_reported(token)):
             raise InputError("no stored report was brought by a token with that id")
         if since_s > (now_s := self._presence.now_s()):
             raise InputError("`since` is in the future, so nothing would be withdrawn")
@@ -200,6 +210,13 @@ class SendersApi(SettingsApi):
         withdrawal = self._read((await write(self._replica, caller, decide)).key, Withdrawal)
         assert withdrawal is not None, "no withdrawal is ever deleted"
         return withdrawal
+
+    def _may_have_reported(self, sender: str) -> bool:
+        """A history that a recovery or a restore has replaced may yet give back any token's reports."""
+        ledger = self._replica.ledger
+        if sender in ledger.roster.senders.index or sender.startswith(HELD_PREFIX):
+            return True
+        return bool(ledger.state.gaps) and sender in token_keys(ledger.settings)
 
     async def _refuse_if_places_rest_on(self, withdrawal: Withdrawal) -> None:
         withdrawn = self.census.as_it_would_be(withdrawal)

@@ -17,6 +17,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.senders import WHOLE_SITE_MAX_UNPLACED
 from soundfix.store.ledger.settings import (
+    REVOKED_PREFIX,
     TOKEN_PREFIX,
     VALUE_PREFIX,
     Role,
@@ -122,15 +123,17 @@ class SettingsApi:
 
         def decide() -> Change:
             key, token = self._find_token(token_id)
+            when = REVOKED_PREFIX + token.id
+            beside = {} if when in self.settings else {when: _encode(self._presence.now_s())}
             if token.role != "admin" or token.expires:
-                return Change(key, None)
+                return Change(key, None, beside=beside)
             tokens = self._read_all(TOKEN_PREFIX, Token).items()
             admins = tuple(
                 TOKEN_PREFIX + digest for digest, each in tokens if each.role == "admin" and not each.expires
             )
             if admins == (key,):
                 raise InputError("that is the last admin token that never expires: issue another first")
-            return Change(key, None, rests_on=admins)
+            return Change(key, None, rests_on=admins, beside=beside)
 
         try:
             await write(self._replica, caller, decide)

@@ -56,6 +56,18 @@ class Withdrawn(msgspec.Struct, frozen=True):
     """
     forgets: str = ""
     """Its id, if the places that were learned from its reports are to be forgotten."""
+    flipped: bytes = b""
+    """The first and the stop of each run of ids that `received_s` puts on the wrong side of the span.
+
+    Another history gave those reports back, and they are judged by when it received them.
+    """
+
+    def spans(self, reports: Table) -> Mask:
+        """Return which of these `REPORT` rows were first received within the span."""
+        found = (self.since_s <= reports["received_s"]) & (reports["received_s"] < self.until_s)
+        if self.flipped:
+            found ^= np.frombuffer(self.flipped, np.int64).searchsorted(reports["id"], "right") % 2 == 1
+        return np.asarray(found)
 
     def spares(self, ids: Ints) -> Mask:
         """Return which of these reports count all the same."""
@@ -77,7 +89,7 @@ def is_lost(reports: Table) -> Mask:
 
 def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
     """Return which `REPORT` rows do not count."""
-    found, received_s = is_reserve(reports), reports["received_s"]
+    found = is_reserve(reports)
     in_force = [each for each in withdrawals if not each.cancelled and each.number >= 0]
     for each in in_force if found.any() else ():
         found &= ~each.spares(reports["id"])
@@ -85,7 +97,7 @@ def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
         if (own := reports[each.column] == each.number).any():
             # A lost report has array 0, and its event must not be taken to rest on that array.
             own &= ~each.spares(reports["id"]) if each.column == "sender" else ~is_lost(reports)
-            found |= own & (each.since_s <= received_s) & (received_s < each.until_s)
+            found |= own & each.spans(reports)
     return found
 
 

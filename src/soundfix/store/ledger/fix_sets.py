@@ -60,6 +60,18 @@ class KeptSet(msgspec.Struct, Generic[Row], frozen=True):
     """If an undo brought it back, the version that it first had."""
     token: str | None = None
     """The id of the token that made it. Releases up to 0.6.0 kept only its label."""
+    first_time: float | None = None
+    """If a replaced history gave the change back: when it was made there."""
+
+    @property
+    def made_s(self) -> float:
+        """When its author made the change, in whichever history. It is 0 if that is not known."""
+        return self.first_time or self.time or 0.0
+
+    @property
+    def origin(self) -> tuple[float, str, str | None]:
+        """What tells the change from others, in every history that has it."""
+        return self.made_s, self.by or "", self.token
 
     def may_be_by(self, by: str | None, token: str | None) -> bool:
         """Return whether the token with this label and id may have made it."""

@@ -95,7 +95,7 @@ class Ledger:
         self.applier = ReportsApplier(archive, self.state, self.roster, self.settings, self._store)
         """What applies reports. Others may only ask it."""
         self.reports = self.applier.recent
-        self.copies = RecentCopies(archive)
+        self.copies = RecentCopies(archive, self.applier.receipts)
         self.failure: Exception | None = None
         """What left an entry half applied."""
 

@@ -7,6 +7,7 @@ from soundfix.model.arrays import Ints, Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive.reader import Archive, around
 from soundfix.store.mappings import Ring
+from soundfix.store.reports.first_receipts import FirstReceipts
 from soundfix.store.schema.blocks import join
 from soundfix.store.schema.copies import COPY, merged
 
@@ -82,8 +83,8 @@ class RecentReports(AllReports):
 class RecentCopies:
     """All of a site's `COPY` rows, in the same way."""
 
-    def __init__(self, archive: Archive) -> None:
-        self._archive = archive
+    def __init__(self, archive: Archive, receipts: FirstReceipts) -> None:
+        self._archive, self._receipts = archive, receipts
         self._tables: list[tuple[int, Table]] = []
 
     def add(self, position: int, copies: Table) -> None:
@@ -112,7 +113,8 @@ class RecentCopies:
         recent = join([table for _, table in self._tables], COPY)
         recent = wanted(recent.compress(recent["owner"] == owner))
         for stored in self._archive.copies(owner, first_id, stop_id):
-            if stored["first_s"][0] >= until_s:
+            # Receipts rise with the id only past the last report that was given back.
+            if stored["first_s"][0] >= until_s and stored["id"][0] >= self._receipts.stop_id:
                 break
             if (beside := recent["id"] <= stored["id"][-1]).any():
                 stored, recent = merged([stored, recent[beside]]), recent[~beside]

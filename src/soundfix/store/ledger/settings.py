@@ -8,6 +8,7 @@ import functools
 import hashlib
 import secrets
 import zlib
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -20,6 +21,8 @@ Role = Literal["device", "viewer", "admin"]
 TIES_KEY = "ties"
 TEST_SOUNDS_KEY = "test-sounds"
 TOKEN_PREFIX = "token/"
+REVOKED_PREFIX = "revoked/"
+"""By a token's id: when it was revoked. Releases up to 0.8.0 did not record that, nor does a restore."""
 VALUE_PREFIX = "value/"
 _PAGE_COUNTERS = 1024  # Pages that are written at the same moment seldom share one of so many.
 RECEIPT_PREFIX = "receipt/"
@@ -70,6 +73,12 @@ class Token(msgspec.Struct, frozen=True):
 def decode_token(value: bytes | None) -> Token | None:
     """Return what a token's setting holds. It may name thousands of arrays, and each request needs it."""
     return None if value is None else msgspec.msgpack.decode(value, type=Token)
+
+
+def token_keys(settings: Iterable[str]) -> dict[str, str]:
+    """Return, by its id, the key of each token that is among some settings, revoked or not."""
+    keys = (key for key in settings if key.startswith(TOKEN_PREFIX))
+    return {token_id_of(key.removeprefix(TOKEN_PREFIX)): key for key in keys}
 
 
 def new_secret(entropy: bytes | None = None) -> str:

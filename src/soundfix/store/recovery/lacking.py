@@ -1,22 +1,34 @@
 """Compares archives that have numbered their reports differently. Every call blocks."""
 
 import contextlib
+import dataclasses
 import math
+from collections import defaultdict
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from soundfix.model.report import Names
+from soundfix.model.arrays import Table
+from soundfix.model.report import REPORT, Names, Roster
+from soundfix.site.feed.withdrawals import is_lost
+from soundfix.site.storage.repeats import IDENTITY
 from soundfix.store.archive.reader import Archive
-from soundfix.store.ledger.senders import SENDER_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.senders import SENDER_PREFIX, read_all
 from soundfix.store.queries.deletion import reports_at
-from soundfix.store.queries.export import StoredReport, export_reports
+from soundfix.store.queries.export import StoredReport, as_reports, export_reports
 from soundfix.store.recovery.archive_files import read_catalogue
 from soundfix.store.reports.drafts import Draft
-from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.reports.first_receipts import FirstReceipts
+from soundfix.store.schema.blocks import ArchiveDamaged, join
+from soundfix.store.schema.copies import COPY
+from soundfix.store.schema.state import Setting
 from soundfix.store.segments.directory import Series
 from soundfix.store.segments.files import span_of
+from soundfix.store.segments.reports import CHUNK_REPORTS
 
 _decode_lines = msgspec.json.Decoder(StoredReport).decode_lines
 
@@ -59,24 +71,82 @@ def unshared_ids(path: Path, other_path: Path, step: int) -> list[range]:
 def stored_reports(path: Path, ids: range) -> list[StoredReport]:
     """Return an archive's reports with these ids, with none marked as withdrawn."""
     with contextlib.closing(Archive(path, 0)) as archive:
-        senders = Names(["", *read_all(archive.settings(), SENDER_PREFIX, str)])
+        senders = _senders_in(archive.settings())
         return _decode_lines(export_reports(archive, ids, None, archive.roster().kinds, senders, ()))
 
 
-def lacking_among(reports: list[StoredReport], path: Path, patience_s: float) -> list[StoredReport]:
-    """Return those of these reports that an archive lacks, and would have neither deleted nor withdrawn."""
+def stored_deliveries(path: Path, ids: range) -> list[StoredReport]:
+    """Return an archive's reports with these ids, once for each sender that brought them."""
+    with contextlib.closing(Archive(path, 0)) as archive:
+        rows, settings = archive.reports_by_id(ids.start, ids.stop), archive.settings()
+        roster = dataclasses.replace(archive.roster(), senders=_senders_in(settings))
+        copies = _exact_copies(archive, rows)
+    return _deliveries(
+        rows, rows[rows["id"].searchsorted(copies["id"])], copies, roster, FirstReceipts(settings)
+    )
+
+
+def deliveries_since(archive: Archive, ledger: Ledger, first_id: int) -> list[StoredReport]:
+    """Return the same of a ledger's reports from an id on, and of its copies since `take_changes`."""
+    rows = ledger.reports.by_id(first_id, ledger.state.next_report_id)
+    copies = join(ledger.take_changes().copies, COPY)
+    copies = copies.compress(~copies["differs"] & (copies["id"] >= archive.horizon().report_id))
+    ids, stored_id = np.unique(copies["id"]), archive.state().next_report_id
+    newer = ledger.reports.by_id(stored_id, ledger.state.next_report_id)
+    known = join([reports_at(archive, ids[ids < stored_id].tolist()), newer], REPORT)
+    originals = known[known["id"].searchsorted(copies["id"])]
+    return _deliveries(rows, originals, copies, ledger.roster, ledger.applier.receipts)
+
+
+def lacking_among(deliveries: list[StoredReport], path: Path, patience_s: float) -> list[StoredReport]:
+    """Return those that an archive lacks from that very sender, and that it would not have deleted."""
     with contextlib.closing(Archive(path, patience_s)) as other, other.snapshot():
-        draft = Draft(reports, [""] * len(reports), other.roster())
-        if (is_held := draft.rows["array"] < draft.num_known).any():
-            is_held[is_held.copy()] = other.holds(draft.rows[is_held])
-        kept_s, withdrawals = (
-            other.horizon().time_s,
-            read_all(other.settings(), WITHDRAWAL_PREFIX, Withdrawal),
-        )
+        draft = Draft(deliveries, [""] * len(deliveries), other.roster())
+        known = draft.rows[draft.rows["array"] < draft.num_known]
+        stored = other.repeated_by(known) if len(known) else known
+        copies = _exact_copies(other, stored)
+        names, kept_s = _senders_in(other.settings()).names, other.horizon().time_s
+    identities = dict(zip(stored["id"].tolist(), stored[IDENTITY].tolist(), strict=True))
+    brought = defaultdict(set)
+    for report_id, sender in (*stored[["id", "sender"]].tolist(), *copies[["id", "sender"]].tolist()):
+        brought[identities[report_id]].add(names[abs(sender)])
+
+    def is_held(token: str | None, senders: set[str]) -> bool:
+        """An unknown sender's report has no copies, and makes none."""
+        return bool(senders) and (not token or token in senders or "" in senders)
+
     return [
-        report
-        for report, held in zip(reports, is_held, strict=True)
-        if not held
-        and (received_s := report.received or math.inf) >= kept_s
-        and not any(each.covers(report.token, report.array, received_s) for each in withdrawals)
+        each
+        for each, identity in zip(deliveries, draft.rows[IDENTITY].tolist(), strict=True)
+        if not is_held(each.token, brought[identity])
+        and (each.first_received or each.received or math.inf) >= kept_s
     ]
+
+
+def _senders_in(settings: Mapping[str, Setting]) -> Names:
+    return Names(["", *read_all(settings, SENDER_PREFIX, str)])
+
+
+def _exact_copies(archive: Archive, rows: Table) -> Table:
+    """A copy that differs is among the reports already, as a reserve."""
+    found = []
+    for owner in np.unique(rows["sender"][rows["sender"] > 0]).tolist():
+        ids = np.sort(rows["id"][rows["sender"] == owner])
+        for run in np.split(ids, np.flatnonzero(np.diff(ids) > CHUNK_REPORTS) + 1):
+            chunks = archive.copies(owner, int(run[0]), int(run[-1]) + 1)
+            found += [each.compress(~each["differs"] & np.isin(each["id"], run)) for each in chunks]
+    return join(found, COPY)
+
+
+def _deliveries(
+    rows: Table, originals: Table, copies: Table, roster: Roster, receipts: FirstReceipts
+) -> list[StoredReport]:
+    """Each report's deliveries are in the order in which they came, and nothing of them is rounded."""
+    originals["sender"] = copies["sender"]
+    first_s = np.concatenate([receipts.of(rows["id"], rows["received_s"]), copies["received_s"]])
+    # A copy came before the report that has its `next_id`.
+    order = np.concatenate([rows["id"], copies["next_id"] - 0.5]).argsort(kind="stable")
+    rows, first_s = join([rows, originals], REPORT)[order], first_s[order]
+    rows, first_s = rows[~is_lost(rows)], first_s[~is_lost(rows)]
+    reports = as_reports(rows, roster.arrays.names, roster.kinds, roster.senders, is_rounded=False)
+    return [replace(each, first_received=at_s) for each, at_s in zip(reports, first_s.tolist(), strict=True)]

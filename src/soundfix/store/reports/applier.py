@@ -31,6 +31,7 @@ from soundfix.store.ledger.senders import (
 )
 from soundfix.store.ledger.settings import TOKEN_PREFIX
 from soundfix.store.reports.drafts import NAMED_COLUMNS, size_of
+from soundfix.store.reports.first_receipts import FirstReceipts
 from soundfix.store.reports.index import IndexedReports
 from soundfix.store.reports.last_heard import LastHeard
 from soundfix.store.reports.marks import MarkGatherer
@@ -38,7 +39,7 @@ from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.permits import Permits
 from soundfix.store.reports.repeats import NEW, UNSURE, Repeats, split_new
 from soundfix.store.schema.copies import copies_among, not_in_reserve
-from soundfix.store.schema.records import PackedReports, Quotas, Regained, Reports, RosterSize
+from soundfix.store.schema.records import GivenReports, PackedReports, Quotas, Regained, Reports, RosterSize
 from soundfix.store.schema.retention import HORIZON_KEY, decode_horizon
 from soundfix.store.schema.state import Changes, Setting, State
 
@@ -81,6 +82,7 @@ class ReportsApplier:
         for name in read_all(settings, SENDER_PREFIX, str):
             roster.senders.add(name)
         self.permits = Permits(settings, roster.senders)
+        self.receipts = FirstReceipts(settings)
         self.num_regained: dict[str, int] = {}
         """By sender: how often a name of the roster has entered its quota."""
         self._retired_s: dict[str, float] = {}
@@ -96,7 +98,7 @@ class ReportsApplier:
         for first_id in range(marks_id, stop_id, _CHECK_LASTS_REPORTS):
             rows = archive.reports_by_id(first_id, min(first_id + _CHECK_LASTS_REPORTS, stop_id))
             self.repeats.note(rows := without_withdrawn(rows, ()))
-            self.heard.note(rows)
+            self.heard.note(self._newest(rows))
         self._taken = stop_id, len(roster.arrays), len(roster.kinds)
         for setting in settings.values():
             self.note_setting(setting)
@@ -126,14 +128,17 @@ class ReportsApplier:
         if record.checked_id < self.recent.first_id and (verdicts.any() or copies):
             self.recent.recall(record.checked_id)  # Only a record of an earlier format can be so old.
         outcome.reports, repeats = rows, None
+        first_s = rows["received_s"].copy() if isinstance(given, GivenReports) else None
         if self.recent.append(rows, verdicts, record.checked_id, state.received_s) < len(rows):
             outcome.reports, repeats = split_new(rows, verdicts)
         state.next_report_id = self.recent.next_id
+        if first_s is not None:
+            self.receipts.add(outcome.reports["id"], first_s[verdicts == NEW], state.received_s, self._store)
         if record.hints and places is not None:
             array_at = np.full(record.num_rows, -1)
             array_at[places[verdicts == NEW]] = outcome.reports["array"]
             self.heard.note_hints(record.hints, array_at)
-        if self.heard.note(outcome.reports):
+        if self.heard.note(self._newest(outcome.reports)):
             self._note_returns(outcome.reports["array"], guarded)
         if copies or (repeats is not None and not is_unguarded and len(roster.senders) > 2):
             self._note_copies(record, rows[:0] if repeats is None else repeats, copies, outcome)
@@ -172,6 +177,12 @@ class ReportsApplier:
                     if array is not None:
                         heard["is_awaited"][array] = True
 
+    def _newest(self, reports: Table) -> Table:
+        """Return stored reports for `heard`. One that was given back may not be its array's newest."""
+        if (dated := self.receipts.as_first_received(reports)) is reports:
+            return reports
+        return dated.compress(dated["received_s"] >= self.heard.rows["received_s"][dated["array"]])
+
     def _is_current(self, record: PackedReports) -> bool:
         """Return whether it was drafted on this history, and lately enough. If so, move the limit on."""
         state = self._state
@@ -192,8 +203,9 @@ class ReportsApplier:
         places, new = [], record.new_names.get("array", ())
         known, num_known = self._roster.arrays.names, record.roster.counts[0]
         for place, sender, array, cause in self.permits.barred(rows, known, num_known, new):
-            places.append(place)
-            outcome.barred[sender, array] = cause
+            if not rows["received_s"][place]:
+                places.append(place)
+                outcome.barred[sender, array] = cause
         return places
 
     def _within_quotas(self, record: PackedReports, rows: Table, outcome: ReportsOutcome) -> Table:
@@ -264,7 +276,7 @@ class ReportsApplier:
     def _note_returns(self, arrays: Table, guarded: bool) -> None:
         heard = self.heard.rows
         for array in dict.fromkeys(arrays[heard["is_awaited"][arrays]].tolist()):
-            name, heard_s = self._roster.arrays.names[array], self._state.received_s
+            name, heard_s = self._roster.arrays.names[array], heard["received_s"].item(array)
             if heard_s > self._retired_s[name]:
                 del self._retired_s[name]
                 heard["is_awaited"][array] = False
@@ -289,8 +301,10 @@ class ReportsApplier:
             _renumber(record, earlier, "array", self._roster.arrays.index.__getitem__)
             _renumber(record, earlier, "kind", self._roster.add_kind)
             deliveries, copies = joined(earlier, deliveries), joined(their_copies, copies)
-        copies["sender"], copies["received_s"] = deliveries["sender"], state.received_s
-        copies["next_id"] = state.next_report_id
+        copies["sender"], copies["next_id"] = deliveries["sender"], state.next_report_id
+        first_s = deliveries["received_s"]
+        copies["received_s"] = np.where(first_s > 0, np.minimum(first_s, state.received_s), state.received_s)
+        copies["first_s"] = self.receipts.of(copies["id"], copies["first_s"])
         if len(differing := np.flatnonzero(copies["differs"])):
             stored = recent.repeated_by(deliveries[differing], record.checked_id)
             new = differing[not_in_reserve(deliveries[differing], stored)]
@@ -298,6 +312,7 @@ class ReportsApplier:
             reserves["sender"] *= -1
             recent.append(reserves, np.full(len(new), NEW, np.uint8), recent.next_id, state.received_s)
             state.next_report_id, copies["next_id"][new] = recent.next_id, reserves["id"]
+            self.receipts.add(reserves["id"], first_s[new], state.received_s, self._store)
             copies = joined(copies[~copies["differs"]], copies[new])
         outcome.copies = copies if len(copies) else None
 

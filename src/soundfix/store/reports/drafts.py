@@ -13,9 +13,10 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.kinds import kind_of
 from soundfix.model.report import Names, Report, Roster, unnumbered_rows
+from soundfix.store.reports.first_receipts import GivenReport
 from soundfix.store.reports.packing import pack_rows, round_measurements
 from soundfix.store.schema.copies import COPY
-from soundfix.store.schema.records import PackedCopies, PackedReports, RosterSize
+from soundfix.store.schema.records import GivenReports, PackedCopies, PackedReports, RosterSize
 
 NAMED_COLUMNS = ("array", "kind", "sender")
 ORIGINAL = np.dtype([(name, COPY[name]) for name in ("id", "owner", "first_s", "differs")])
@@ -23,6 +24,7 @@ ORIGINAL = np.dtype([(name, COPY[name]) for name in ("id", "owner", "first_s", "
 
 # Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
 _TICKS_PER_S = 1024
+_GIVEN = -1  # In a draft, the `id` of a `GivenReport`.
 
 
 def lists_of(roster: Roster) -> tuple[Names, Names, Names]:
@@ -57,6 +59,8 @@ class Draft:
         self._new_names: dict[str, list[str]] = {}
         if rows is None:
             round_measurements(self.rows)
+            if GivenReport in set(map(type, reports)):
+                self.rows["id"][[type(report) is GivenReport for report in reports]] = _GIVEN
             self.arrays = self._number("array", roster.arrays, [report.array for report in reports])
             """That column, as a list."""
             self._number("kind", roster.kinds, [kind_of(report.kind) for report in reports])
@@ -81,7 +85,14 @@ class Draft:
         """Return the record of some of the rows."""
         received_s = math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S
         packed = pack_rows(rows, received_s)
-        return PackedReports(received_s, checked_id, self._size, self._new_names, len(rows), packed)
+        fields = received_s, checked_id, self._size, self._new_names, len(rows), packed
+        first_s = _first_receipts(rows)
+        return GivenReports(*fields, first_s=first_s) if first_s else PackedReports(*fields)
+
+
+def _first_receipts(rows: Table) -> bytes:
+    is_given = rows["id"] == _GIVEN
+    return np.where(is_given, rows["received_s"], 0.0).tobytes() if np.count_nonzero(is_given) else b""
 
 
 def pack_copies(deliveries: Table, copies: Table, received_s: float) -> PackedCopies:
@@ -94,4 +105,4 @@ def pack_copies(deliveries: Table, copies: Table, received_s: float) -> PackedCo
         deliveries[name][exact] = np.nan
     deliveries["array_time_s"][exact] = received_s
     originals = copies[list(ORIGINAL.names or ())].astype(ORIGINAL)
-    return PackedCopies(pack_rows(deliveries, received_s), originals.tobytes())
+    return PackedCopies(pack_rows(deliveries, received_s), originals.tobytes(), _first_receipts(deliveries))

@@ -13,7 +13,15 @@ from soundfix.model.report import REPORT, Names
 from soundfix.store.reports.drafts import ORIGINAL
 from soundfix.store.reports.packing import unpack_rows
 from soundfix.store.schema.copies import COPY
-from soundfix.store.schema.records import Copy, GuardedReports, PackedReports, Quotas, Reports, RosterSize
+from soundfix.store.schema.records import (
+    Copy,
+    GivenReports,
+    GuardedReports,
+    PackedReports,
+    Quotas,
+    Reports,
+    RosterSize,
+)
 
 # A report in the earlier formats. `array` and `kind` index the record's own lists of names.
 _EARLIER_ROW = np.dtype(
@@ -37,7 +45,10 @@ class Opened(NamedTuple):
 
     record: PackedReports
     rows: Table
-    """`REPORT` rows, each with its place in the record for its `id`."""
+    """`REPORT` rows, each with its place in the record for its `id`.
+
+    Here and in `copies`, `received_s` is the first receipt of a row that was given back, and otherwise 0.
+    """
     copies: tuple[Table, Table] | None
     """The `REPORT` rows that repeat another sender's reports below `checked_id`, and a `COPY` for each."""
     is_unguarded: bool = False
@@ -49,10 +60,15 @@ def open_record(record: PackedReports | Reports) -> Opened:
     if isinstance(record, Reports):
         return _translate(record)
     rows = unpack_rows(record.rows, record.num_rows, record.received_s)
+    if isinstance(record, GivenReports):
+        rows["received_s"] = np.frombuffer(record.first_s)
     if record.copies is None:
         return Opened(record, rows, None)
     copies = _widened(np.frombuffer(record.copies.originals, ORIGINAL), COPY)
-    return Opened(record, rows, (unpack_rows(record.copies.rows, len(copies), record.received_s), copies))
+    deliveries = unpack_rows(record.copies.rows, len(copies), record.received_s)
+    if record.copies.first_s:
+        deliveries["received_s"] = np.frombuffer(record.copies.first_s)
+    return Opened(record, rows, (deliveries, copies))
 
 
 def _translate(earlier: Reports) -> Opened:

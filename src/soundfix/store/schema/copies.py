@@ -19,8 +19,8 @@ COPY = np.dtype(
         ("id", "i8"),  # of the stored report
         ("owner", "i4"),  # its sender
         ("sender", "i4"),
-        ("first_s", "f8"),  # its receipt
-        ("received_s", "f8"),
+        ("first_s", "f8"),  # its first receipt
+        ("received_s", "f8"),  # the copy's
         ("next_id", "i8"),  # the site's next report when it came: its own reserve, if it has one
         ("differs", "?"),
     ]

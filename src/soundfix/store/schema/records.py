@@ -228,6 +228,8 @@ class PackedCopies(msgspec.Struct, array_like=True, frozen=True, gc=False):
     rows: bytes
     originals: bytes
     """An `ORIGINAL` for each row."""
+    first_s: bytes = b""
+    """As in `GivenReports`, if any row was given back."""
 
 
 class PackedReports(_Record, tag=20):
@@ -248,6 +250,13 @@ class PackedReports(_Record, tag=20):
     copies: PackedCopies | None = None
     """Of reports below `checked_id`. The ledger finds those of later ones among the rows."""
     hints: DeviceHints | None = None
+
+
+class GivenReports(PackedReports, tag=24, kw_only=True):
+    """Some of these rows were given back by another history. The ledger does not judge their tokens."""
+
+    first_s: bytes
+    """A float64 for each row: when that history received it, or 0 for an ordinary row."""
 
 
 class Claim(_Record, tag=3):
@@ -365,6 +374,7 @@ Record = (
     | GuardedPut
     | GuardedReports
     | PackedReports
+    | GivenReports
 )
 _KINDS: dict[int, type[Record]] = {kind.__struct_config__.tag: kind for kind in get_args(Record)}
 
