@@ -21,7 +21,7 @@ from soundfix.cluster.serving.census import LAPSE_S
 from tests.support.cluster.folders import RESTORE_REAL, soundfix
 from tests.support.cluster.sites import LOOPBACK_ONLY, eventually
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"]
 
 
 def parsed(text):
