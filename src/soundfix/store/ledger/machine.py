@@ -4,7 +4,8 @@ Whether a record counts is decided here and nowhere else. Invariants:
 - A report is stored once, but for its reserves, and ids are dense. `received_s` never falls as the id rises.
 - A seat's records count only in their own term and in sequence, so a former holder's are void.
 - Cursors rise by one, and neither the epoch nor `published` falls, from each line to the next.
-- No guarded record counts after the revocation of the token that it came by.
+- No guarded record counts after the revocation of the token that it came by. Only a report that another
+  history took before that may still be given back.
 - The format of the entries that count never falls, so a node of an earlier release changes nothing.
 """
 
