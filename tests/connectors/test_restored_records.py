@@ -94,8 +94,6 @@ def test_the_records_of_a_history_that_comes_after_the_new_log_began_are_taken_o
                 )
             )
         )
-        node.publish(node.line(100))
-        until_served(node)
 
     site.edit('{name = "first"', '# {name = "first"')
     with site.node() as node:
