@@ -14,14 +14,16 @@ from msgspec.structs import replace
 
 from bench.ports import lay_out, ports_for_a_site
 from bench.promises import distant
-from soundfix.cluster.files.origin import ETCD_FOLDER
+from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER
 from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, load_settings, render_settings
 from soundfix.cluster.quorum.copied_folder import note_current
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.formats.frames import encode_frames
+from soundfix.store.archive.writer import install
+from soundfix.store.recovery.archive_files import export_state, read_state
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.cluster.folders import invoke, soundfix
-from tests.support.cluster.members import member_urls
+from tests.support.cluster.members import member_urls, trim_on_disk
 from tests.support.cluster.sites import eventually, group_is_gone
 from tests.support.store.ledgers import report
 
@@ -80,6 +82,30 @@ def test_one_of_two_voters_dies_before_the_third_replica_is_back(site):
     site.restart(n2, n3)
     site.restart(n1)
     until_all_kept(site, [n1, n2, n3, worker])
+
+
+def test_a_last_voter_whose_log_has_moved_on_from_its_archive_copies_a_later_one_first(site):
+    site.up("--nodes", "3")
+    n1, n2, n3 = site.nodes
+    own, other = (site.folder / name / ARCHIVE_FILE for name in ("n2", "n3"))
+    site.report(n1)
+    eventually(lambda: read_state(own).next_report_id)
+    export_state(own, old := own.with_name("old"))
+    for _ in range(3):
+        site.report(n1)
+    eventually(lambda: read_state(other).next_report_id == len(site.sent))
+    site.kill(n3)
+    soundfix(*without(site, "n3"))
+    uvloop.run(trim_on_disk(load_settings(site.folder / SETTINGS_FILE), "n2", read_state(other).position))
+    site.report(n1)
+    for node in (n1, n2):
+        site.kill(node)
+    install(old, own)  # It is as if n2's own process had hung since then, while its member voted on.
+    start(site, n2, n3)
+    until_advised(site, [n2, n3], "--without n1")
+    soundfix(*without(site, "n1"))
+    site.report(n3)
+    until_all_kept(site, [n2, n3])
 
 
 def test_a_report_that_only_a_dead_replica_had_is_given_up_only_knowingly_and_comes_back_with_it(site):

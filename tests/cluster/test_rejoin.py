@@ -210,6 +210,9 @@ def disk(url, voters, end=ENDS[2], **changes):
         ([disk("1", "12"), None, replace(EMPTY, url="3")], True, False),
         ([disk("1", "12", copied=True), None, disk("3", "123", ENDS[0])], True, True),
         ([disk("1", "12", archived=0), None, disk("3", "123", ENDS[0])], True, True),
+        # A log that has moved on from its own archive needs a later one.
+        ([disk("1", "12", has_gap=True), None, disk("3", "123", ENDS[0])], True, True),
+        ([disk("1", "12", has_gap=True), None, disk("3", "123", ENDS[0], archived=2)], True, False),
         # The third may have been promoted, and have made a majority with the second.
         ([replace(disk("1", "12"), members=None), None, replace(EMPTY, url="3")], True, True),
         ([replace(disk("1", "12"), members=None), None, replace(LEARNER, url="3")], True, False),
@@ -221,6 +224,12 @@ def test_the_one_command_begins_a_log_only_if_it_must_and_asks_before_any_loss(d
     holdings = {str(number): each for number, each in enumerate(disks, 1)}
     assert (needs_new_log(holdings), may_lose(holdings)) == (is_new_log, is_lossy)
     assert "--without" in (advice := way_on(holdings)) and ("--accept-loss" in advice) == is_lossy
+
+
+def test_a_stopped_site_is_not_sent_to_an_archive_that_its_log_has_moved_on_from():
+    stale = disk("1", "12345", logged=9, has_gap=True)
+    holdings = {"1": stale, "2": replace(LEARNER, archived=5), **dict.fromkeys("345")}
+    assert stale.reach == 1 and "--from-archive 2`" in way_on(holdings)
 
 
 def test_an_empty_disk_at_a_new_address_counts_as_the_lost_voter_that_it_replaces():

@@ -11,8 +11,15 @@ from msgspec.structs import replace
 from bench.replicas import replicas
 from soundfix.cluster.backup.backups import back_up
 from soundfix.cluster.backup.later_changes import LaterChanges
-from soundfix.cluster.backup.restoring import begin_from_archive, restore
-from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried, declare_origin, load_origin, load_untried
+from soundfix.cluster.backup.restoring import begin_from_archive, begin_from_own_archive, restore
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    Origin,
+    Untried,
+    declare_origin,
+    load_origin,
+    load_untried,
+)
 from soundfix.cluster.files.settings import SETTINGS_FILE, render_settings
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.etcd_remains import read_remains
@@ -22,7 +29,8 @@ from soundfix.store.recovery.archive_files import read_state
 from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.schema.records import Put, encode_entry, encode_record
 from tests.support.cluster.folders import add_reports, history_of, writing
-from tests.support.cluster.logs import append_all, read, within_deadline
+from tests.support.cluster.logs import append_all, read, within_deadline, write
+from tests.support.cluster.members import trim_on_disk, until_members
 from tests.support.store.ledgers import BASE
 
 COUNT = 300
@@ -60,16 +68,52 @@ def test_a_backup_of_a_killed_site_has_all_that_it_acknowledged(killed, tmp_path
     assert len(history_of(tmp_path / "n1").settings) == COUNT
 
 
-def test_the_logs_of_former_replicas_do_not_show_that_a_backup_is_whole(killed, tmp_path):
-    first, *former = killed[1].nodes
-    added = [
-        replace(first, name=f"n{number}", dir=tmp_path / f"n{number}", host=f"127.0.0.{number}")
-        for number in (4, 5)
-    ]
-    nodes = [first, *(replace(node, replica=False) for node in former), *added]
-    (tmp_path / SETTINGS_FILE).write_text(render_settings(nodes))
-    with pytest.raises(InputError, match="may have gone on"):
-        back_up(tmp_path, "n1", tmp_path / "backup")
+def test_only_the_voters_of_the_newest_log_show_that_a_backup_is_whole(tmp_path):
+    async def run():
+        async with replicas(tmp_path, spares=2, take_vote_after_s=1.0) as cluster:
+            for number in (1, 2):
+                await cluster.kill(f"n{number}")
+                await until_members(cluster, *cluster.names[number : number + 3])
+            [log] = await cluster.voting("n4")
+            await append_all(log, [encode_entry([encode_record(Put("last", 0, b"1"))])])
+        return cluster.settings.nodes
+
+    def back_up_with(*names):
+        """The other nodes are on other machines."""
+        here = [
+            node if node.name in names else replace(node, dir=tmp_path / "far" / node.name) for node in nodes
+        ]
+        (tmp_path / SETTINGS_FILE).write_text(render_settings(here))
+        create_archive(tmp_path / names[0] / ARCHIVE_FILE)
+        back_up(tmp_path, names[0], tmp_path / "backup" / ARCHIVE_FILE)
+
+    nodes = uvloop.run(within_deadline(run()))
+    for names in (["n1", "n2"], ["n2", "n1", "n3"]):
+        with pytest.raises(InputError, match="may have gone on"):
+            back_up_with(*names)
+    back_up_with("n4", "n5")
+    assert "last" in history_of(tmp_path / "backup").settings
+
+
+def test_a_log_begins_from_an_archive_that_the_old_one_has_moved_on_from_only_if_loss_is_accepted(
+    tmp_path,
+):
+    async def run():
+        async with replicas(tmp_path) as cluster:
+            await write(cluster, "n1", b"record")
+            await trim_on_disk(cluster.settings, "n1", 10)
+        return cluster.settings
+
+    settings = uvloop.run(within_deadline(run()))
+    for name in ("n2", "n3"):
+        shutil.rmtree(tmp_path / name)
+    add_reports(tmp_path / "n1", 2)
+    with pytest.raises(InputError, match="add --accept-loss"):
+        begin_from_archive(settings, "n1")
+    with pytest.raises(InputError, match="add --accept-loss"):
+        begin_from_own_archive(tmp_path / "n1", trust_clock=False, accept_loss=False)
+    assert load_origin(tmp_path / "n1") == Origin()
+    assert begin_from_archive(settings, "n1", accept_loss=True) == load_origin(tmp_path / "n1").base > 0
 
 
 def test_a_recovery_takes_in_what_the_archive_lacks_of_the_log(killed, tmp_path):

@@ -48,7 +48,7 @@ def recover(
         raise click.UsageError("give one of --without, --from-archive and --remove")
     settings = load_settings(path)
     if from_archive:
-        position = begin_from_archive(settings, from_archive, trust_clock)
+        position = begin_from_archive(settings, from_archive, trust_clock, accept_loss)
         click.echo(f"The site will go on from position {position}. Start every node.")
         click.echo("If most replicas are gone or have lost their archives, set `soundfix retention` again.")
     elif remove:

@@ -137,7 +137,7 @@ async def _run_in_folder(
 
 async def _begin_log(node: NodeSettings, order: Order) -> None:
     try:
-        await asyncio.to_thread(begin_from_own_archive, node.dir, order.trust_clock)
+        await asyncio.to_thread(begin_from_own_archive, node.dir, order.trust_clock, order.accept_loss)
         name_founders(node.dir, order.replicas)
     except (InputError, OSError, sqlite3.Error) as error:
         _logger.error("cannot begin a new log: %s", error)

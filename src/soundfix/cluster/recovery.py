@@ -46,23 +46,23 @@ async def go_on_without(
     the disks that are left may lack an acknowledged record.
     """
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
-        lineup, left = await _ask_replicas(settings, peers, lost)
-        holdings, everyone = lineup.holdings, lineup.holdings | lineup.outsiders
-        if len(left) < majority(len(holdings)):
-            raise InputError(
-                "that leaves no majority: start empty nodes in their place, and use --from-archive"
-            )
-        if silent := [node.name for node in left if holdings[node.name] is None]:
-            raise InputError(f"{', '.join(silent)} must be running, but did not answer")
-        if not accept_loss and may_lose(holdings):
-            raise InputError(_why_lossy(holdings))
         try:
-            if (
-                not all(map(everyone.get, lost))
-                and needs_new_log(holdings)
-                and await _has_stopped(peers, left)
-            ):
-                await _begin_log(peers, settings.node(best_source(holdings)), holdings, trust_clock)
+            # Only a stopped member's log can be read, so a gap in a running one shows at the first try.
+            for is_last_try in (False, True):
+                lineup, left = await _ask_replicas(settings, peers, lost)
+                holdings, everyone = lineup.holdings, lineup.holdings | lineup.outsiders
+                _check_left(holdings, left, accept_loss)
+                is_needed = not all(map(everyone.get, lost)) and needs_new_log(holdings)
+                if not (is_needed and await _has_stopped(peers, left)):
+                    break
+                source = holdings[name := best_source(holdings)]
+                gives_up = accept_loss and (is_last_try or not (source and source.running))
+                if await _begin_log(
+                    peers, settings.node(name), source, Order([*holdings], trust_clock, gives_up)
+                ):
+                    break
+            else:
+                raise InputError(f"{name} has not begun a new log from its archive. Its own messages say why")
             for node in left:
                 await peers.tell_to_go_on(node, lost)
         except (aiohttp.ClientError, OSError) as error:
@@ -70,6 +70,17 @@ async def go_on_without(
                 f"a replica has stopped answering ({error!r}): run this command again"
             ) from error
     return [node.name for node in left]
+
+
+def _check_left(
+    holdings: Mapping[str, Holding | None], left: Sequence[NodeSettings], accept_loss: bool
+) -> None:
+    if len(left) < majority(len(holdings)):
+        raise InputError("that leaves no majority: start empty nodes in their place, and use --from-archive")
+    if silent := [node.name for node in left if holdings[node.name] is None]:
+        raise InputError(f"{', '.join(silent)} must be running, but did not answer")
+    if not accept_loss and may_lose(holdings):
+        raise InputError(_why_lossy(holdings))
 
 
 async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
@@ -137,29 +148,31 @@ async def _has_stopped(peers: Peers, left: Sequence[NodeSettings]) -> bool:
     return True
 
 
-async def _begin_log(
-    peers: Peers, source: NodeSettings, holdings: Mapping[str, Holding | None], trust_clock: bool
-) -> None:
-    """Returns once that node has declared a new origin. The others learn of it by themselves."""
-    if (before := holdings[source.name]) is None or not before.archived:
+async def _begin_log(peers: Peers, source: NodeSettings, before: Holding | None, order: Order) -> bool:
+    """Returns whether that node has declared a new origin. The others learn of it by themselves."""
+    if before is None or not before.archived:
         raise InputError("too few voters are left, and none has a sound archive: restore a backup")
-    await peers.tell_to_begin(source, Order([*holdings], trust_clock))
-    told_s = time.monotonic()
-    while (waited_s := time.monotonic() - told_s) < _BEGINNING_S:
+    await peers.tell_to_begin(source, order)
+    busy_s = told_s = time.monotonic()
+    while time.monotonic() - told_s < _BEGINNING_S:
         if answer := (await peers.progress([source]))[source.name]:
             if answer.origin > before.origin or answer.voting:
-                return
-            if waited_s > _STOPPING_S:
+                return True
+            if answer.needs_after > answer.archived:  # It is copying a later archive.
+                busy_s = time.monotonic()
+            if time.monotonic() - busy_s > _STOPPING_S:
                 break
         await asyncio.sleep(_ASK_EVERY_S)
-    raise InputError(f"{source.name} has not begun a new log from its archive. Its own messages say why")
+    return False
 
 
 def _why_lossy(holdings: Mapping[str, Holding | None]) -> str:
     copies = [name for name, each in holdings.items() if each and each.copied]
-    cause = (
-        f"the data of {', '.join(copies)} was put back from a copy" if copies else "too few disks are sound"
-    )
+    cause = "too few disks are sound"
+    if copies:
+        cause = f"the data of {', '.join(copies)} was put back from a copy"
+    elif gaps := [name for name, each in holdings.items() if each and each.has_gap]:
+        cause = f"the log of {', '.join(gaps)} cannot be read on from any archive"
     return (
         f"{cause}, so only the missing disks may have the newest acknowledged reports. "
         "Start a missing replica if you can. To give those reports up, add --accept-loss"

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 
 import pytest
+from aetcd import rpc
 from msgspec.structs import replace
 
 from soundfix.cluster.files.keys import any_identity
@@ -13,6 +14,7 @@ from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
+from soundfix.store.log.etcd import ORIGIN_REVISION
 from tests.support.cluster.logs import append_all
 
 
@@ -31,6 +33,14 @@ async def member_urls(settings, voters=False):
         while not (live := await find_majority(list(members.values()), 1.0)):
             await asyncio.sleep(0.05)
         return {place.url for place in await live.places() if not (voters and place.learner)}
+
+
+async def trim_on_disk(settings, name, through):
+    """Returns once that replica's disk has none of the first log's records before this position."""
+    async with connect(settings, any_identity(settings)) as members:
+        await members[name].kv.Compact(
+            rpc.CompactionRequest(revision=through + ORIGIN_REVISION, physical=True)
+        )
 
 
 async def assert_stays_out(cluster, name, words):

@@ -1,7 +1,7 @@
 """Backing a site up from one node's archive. A backup has all that was acknowledged before it, or is refused.
 
 A running node shows that by passing the log's barrier. For a stopped site the proof is its log: a single
-node's own, or the furthest of a majority of the replicas'.
+node's own, or the furthest of a majority of the voters'.
 """
 
 import contextlib
@@ -36,6 +36,7 @@ from soundfix.cluster.files.origin import (
 )
 from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE
+from soundfix.cluster.quorum.etcd_remains import has_last_word
 from soundfix.cluster.quorum.rejoin import majority
 from soundfix.model.errors import InputError
 from soundfix.store.disk import exclusive
@@ -196,12 +197,12 @@ def _rest_of_stopped(
         return rest, None
     if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):
         return rest, "the site has been restored or recovered without that node"
+    if has_last_word(voters):
+        return rest, None
     needed = majority(len(settings.replicas))
     replicas = [
         each for each in stopped if each.resolve() in {node.dir.resolve() for node in settings.replicas}
     ]
-    if len(set(voters) & set(replicas)) >= needed:
-        return rest, None
     # Nothing has been acknowledged since a restore, if a majority of the replicas have not served since.
     untried = load_untried(folder, read_state(readable / ARCHIVE_FILE).position)
     if untried is not None and untried.outranked_by is None:

@@ -30,12 +30,11 @@ from soundfix.cluster.backup.restore_settings import (
 from soundfix.cluster.backup.stopped import (
     UNREADABLE,
     History,
+    furthest_from,
     local_folders,
     read_history,
     read_set_aside,
     read_survivors,
-    rest_of_log,
-    voters_among,
 )
 from soundfix.cluster.backup.told_records import later_records, pages_of
 from soundfix.cluster.files.carried import Carried, PutBack, has_connectors, put_back
@@ -64,6 +63,7 @@ from soundfix.store.archive.checks import check_archive
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.senders import SENDER_PREFIX, read_all
 from soundfix.store.ledger.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
+from soundfix.store.log.interface import Trimmed
 from soundfix.store.recovery.archive_files import (
     CLOCK_ALLOWANCE_S,
     RESTORED_POSITION,
@@ -230,7 +230,7 @@ def restore(
             fellows = [
                 each.path.parent for each in (*site.present, *site.set_aside) if each.shares_log(source)
             ]
-            source = _furthest_from(backup.parent, fellows)
+            source, _ = furthest_from(backup.parent, fellows)
         kept = outlast(source, site.present, site.set_aside, later.revoked, keep_tokens, purpose == "trial")
         if kept.unknown and not (settings and len(site.present) < len(settings.replicas) > 1):
             raise InputError(f"the backup has no token with the id {kept.unknown[0]}")
@@ -275,10 +275,14 @@ def restore(
     )
 
 
-def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False) -> int:
+def begin_from_archive(
+    settings: Settings, name: str, trust_clock: bool = False, accept_loss: bool = False
+) -> int:
     """Make a stopped node's archive the start of a new log, and return its position.
 
     Clients may have seen more than the archive holds, so cursors, epochs and revisions jump as in a restore.
+    Unless `accept_loss`, it refuses an archive that a log here has moved on from, since most replicas then
+    had a later one. A damaged log is passed over, since logs are what has failed.
     """
     path = (folder := _replica(settings, name).dir) / ARCHIVE_FILE
     missing = InputError(f"there is no archive at {path}: run this on the machine of {name}")
@@ -288,19 +292,23 @@ def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False)
         # Only taking the lock finishes a recovery that was cut short.
         if not path.exists():
             raise missing
-        return _begin_from(site, trust_clock)
+        return _begin_from(site, trust_clock, () if accept_loss else (Trimmed,))
 
 
-def begin_from_own_archive(folder: Path, trust_clock: bool) -> int:
-    """Do as `begin_from_archive`, for a replica that has locked its folder and closed its archive and log."""
+def begin_from_own_archive(folder: Path, trust_clock: bool, accept_loss: bool) -> int:
+    """Do as `begin_from_archive`, for a replica that has locked its folder and closed its archive and log.
+
+    The operator has been told that nothing is lost, so unless `accept_loss`, all of its log must be read.
+    """
     site = _StoppedSite(folder, [folder], read_survivors([folder]), read_set_aside([folder]), is_alone=False)
-    return _begin_from(site, trust_clock)
+    return _begin_from(site, trust_clock, () if accept_loss else UNREADABLE)
 
 
-def _begin_from(site: _StoppedSite, trust_clock: bool) -> int:
+def _begin_from(site: _StoppedSite, trust_clock: bool, refused: tuple[type[Exception], ...]) -> int:
+    """`refused` has the faults of the newest log that the operator has not agreed to."""
     path = (folder := site.target) / ARCHIVE_FILE
     try:
-        source = _furthest_from(folder, site.folders)
+        source, fault = furthest_from(folder, site.folders)
         if not trust_clock:
             _check_clock(path, source.state.active_s)
         if not source.state.position:
@@ -311,6 +319,11 @@ def _begin_from(site: _StoppedSite, trust_clock: bool) -> int:
                     f"{other.path} has records that {path} lacks: begin from that node's archive, "
                     "or move its folder away"
                 )
+        if isinstance(fault, refused):
+            raise InputError(
+                f"{path} lacks acknowledged records, and the newest log here cannot supply them ({fault}). "
+                "Begin from a node with a later archive, or add --accept-loss to give them up"
+            )
         same_log = [each for each in site.present if each.shares_log(source)]
         kept = outlast(source, same_log, [], keep_tokens=True)
         site.lift_doubtful_limit(source, kept.settings)
@@ -319,18 +332,6 @@ def _begin_from(site: _StoppedSite, trust_clock: bool) -> int:
             return state.position
     except ArchiveDamaged as error:
         raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
-
-
-def _furthest_from(folder: Path, folders: list[Path]) -> History:
-    """Logs are what has failed, so one that cannot be read is passed over."""
-    for voters in (*([voter] for voter in voters_among(folders, folder)), []):
-        with contextlib.suppress(*UNREADABLE):
-            return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, voters))
-    # Only a single node's log is left, and nothing else has what it holds.
-    try:
-        return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, []))
-    except UNREADABLE as error:
-        raise InputError(f"{folder} is damaged ({error}): use another node's, or a backup") from error
 
 
 def _check_withdrawn(source: History, carried: Carried | None, later: LaterChanges) -> None:

@@ -5,6 +5,7 @@ Reading changes no history. The caller locks each folder first.
 
 import asyncio
 import contextlib
+import logging
 import os
 import shutil
 import sqlite3
@@ -42,6 +43,8 @@ UNREADABLE = (ArchiveDamaged, Trimmed, InputError, sqlite3.Error)
 """What reading a history raises if its archive or its log is missing or damaged."""
 # SQLite makes side files even to read.
 _ROOM_TO_READ_BYTES = 1 << 20
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -175,6 +178,24 @@ def rest_of_log(folder: Path, voters: Sequence[Path]) -> list[Entry]:
         return asyncio.run(_read_embedded_log(folder / EMBEDDED_LOG_FILE, position))
     end = read_remains(voters[0], position) if voters else load_log_end(folder)
     return [entry for entry in end.entries if entry[0] > position] if end else []
+
+
+def furthest_from(folder: Path, folders: Sequence[Path]) -> tuple[History, Exception | None]:
+    """Return a folder's archive with the furthest log that can be read on from it.
+
+    If that is not the furthest log of all, the reason is returned too.
+    """
+    fault: Exception | None = None
+    for voters in (*([voter] for voter in voters_among(folders, folder)), []):
+        try:
+            history = read_history(folder / ARCHIVE_FILE, rest_of_log(folder, voters))
+        except UNREADABLE as error:
+            fault = fault or error
+        else:
+            if fault:
+                _logger.warning("the newest log cannot be added to %s: %s", history.path, fault)
+            return history, fault
+    raise InputError(f"{folder} is damaged ({fault}): use another node's, or a backup") from fault
 
 
 async def _read_embedded_log(path: Path, after: int) -> list[Entry]:

@@ -146,6 +146,8 @@ class Replicated:
         self._logged_bytes: Callable[[], int] = int
         self._etcd_leader: Callable[[], Member | None] = lambda: None
         self._fan_out = FanOut()
+        self._orders = asyncio.Queue[Order]()
+        self._closing_gap = asyncio.Lock()
 
     @property
     def waiting_for(self) -> str:
@@ -190,6 +192,8 @@ class Replicated:
 
     async def log(self) -> Log:
         log = await asyncio.shield(self._log)
+        async with self._closing_gap:
+            pass  # The caller opens the archive, which must not be replaced under it.
         # A node with no archive yet learns from the log that it must copy one.
         while self._folder.archived and not await self._is_among_copies():
             await asyncio.sleep(_RETRY_S)
@@ -263,8 +267,22 @@ class Replicated:
             self._voter.go_on_without(names)
 
     def begin_log(self, order: Order) -> None:
-        if self._voter is not None:
-            self._voter.begin_log(order)
+        self._orders.put_nowait(order)
+
+    async def obey_orders(self) -> None:
+        """Before it begins a log, a node whose own has moved on from its archive copies a later archive.
+
+        Once a node has had a majority its service does that, and the archive may be open.
+        """
+        while True:
+            order = await self._orders.get()
+            if (voter := self._voter) is not None:
+                async with self._closing_gap:
+                    has_gap = not self._log.done() and (await voter.holding()).has_gap
+                    with contextlib.suppress(InputError):  # The other node's archive is another history's.
+                        if has_gap and await self.refill("its log has moved on from its archive"):
+                            await voter.read_log_end()
+                voter.begin_log(order)
 
     async def hold_uplinks(self, copies: bytes) -> bool:
         return await self.holders.receive(copies)
@@ -419,7 +437,9 @@ async def _replicated(
         with fetcher.running():
             async with (
                 answering(node, identity, backing),
-                running(backing.time_links(), backing.keep_member(), backing.keep_log()),
+                running(
+                    backing.time_links(), backing.keep_member(), backing.keep_log(), backing.obey_orders()
+                ),
             ):
                 yield backing
 

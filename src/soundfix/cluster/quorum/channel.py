@@ -114,6 +114,8 @@ class Order(msgspec.Struct, frozen=True):
 
     replicas: list[str]
     trust_clock: bool
+    accept_loss: bool = False
+    """Whether it may do so though its log cannot be read on from its archive."""
 
 
 class Histories(Protocol):

@@ -1,5 +1,7 @@
 """The log's records as a stopped replica's etcd folder has them, which is further than its archive does."""
 
+import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 
 from google.protobuf.message import DecodeError
@@ -15,13 +17,17 @@ from soundfix.cluster.quorum.etcd_wal import (
     fields_of,
     kinds_of,
     read_end,
+    read_member_id,
     read_requests,
+    voters_after,
 )
+from soundfix.cluster.quorum.rejoin import majority
 from soundfix.store.log.etcd import ORIGIN_REVISION, verified
 from soundfix.store.log.interface import Trimmed
 from soundfix.store.schema.blocks import ArchiveDamaged
 
 _TRANSACTION = 6
+_UNREADABLE = (OSError, ValueError, KeyError, DecodeError)
 
 
 def voted_end(node_dir: Path) -> RaftEnd | None:
@@ -38,6 +44,31 @@ def count_members(node_dir: Path) -> int:
         return 0
 
 
+def has_last_word(node_dirs: Sequence[Path]) -> bool:
+    """Returns whether nothing can have been committed past the first of these logs, which is the furthest.
+
+    The next entry would be on most of the voters that it names. Spares may have taken places, so those need
+    not be the replicas of the settings.
+    """
+    voters, found = set[int](), set[int]()
+    for node_dir in node_dirs:
+        with contextlib.suppress(*_UNREADABLE):
+            member = node_dir / ETCD_FOLDER / "member"
+            if node_dir == node_dirs[0]:
+                voters = voters_after(member / "wal", *read_voters(member / "snap/db"))
+            found.add(read_member_id(member / "wal"))
+    return len(voters & found) >= majority(len(voters))
+
+
+def has_gap(node_dir: Path, after: int) -> bool:
+    """Returns whether `read_remains` fails."""
+    try:
+        read_remains(node_dir, after)
+    except (ArchiveDamaged, Trimmed):
+        return True
+    return False
+
+
 def read_remains(node_dir: Path, after: int) -> LogEnd:
     """Returns every entry past a position. Raises `Trimmed`, or `ArchiveDamaged`."""
     member, shift = node_dir / ETCD_FOLDER / "member", load_origin(node_dir).base - ORIGIN_REVISION
@@ -51,7 +82,7 @@ def read_remains(node_dir: Path, after: int) -> LogEnd:
                 revision += 1
                 values[revision] = fields_of(kinds[PUT])[PUT_VALUE] if PUT in kinds else b""
                 committed += is_committed
-    except (OSError, ValueError, KeyError, DecodeError) as error:
+    except _UNREADABLE as error:
         raise ArchiveDamaged(f"cannot read the log in {member}: {error}") from error
     end = LogEnd([], [])
     for each in range(after - shift + 1, revision + 1):

@@ -24,7 +24,8 @@ _MAX_FRAME_BYTES = 16 << 20
 # The top byte of a length says how much padding follows.
 _SIZE_MASK = (1 << 56) - 1
 _RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
-_ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
+_METADATA, _ENTRY, _STATE, _SNAPSHOT = 1, 2, 3, 5
+_METADATA_MEMBER = 1
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _STATE_COMMIT = 3
 _CHANGE_TYPE, _CHANGE_MEMBER, _CHANGE_CONTEXT = 2, 3, 4
@@ -64,6 +65,15 @@ def read_end(wal_dir: Path) -> RaftEnd | None:
     return max((end for end in (last_entry, last_snapshot) if end is not None), default=None)
 
 
+def read_member_id(wal_dir: Path) -> int:
+    """Returns the id of the member that wrote the log. Raises OSError or ValueError."""
+    with contextlib.suppress(DecodeError, KeyError, TypeError):
+        for record in map(fields_of, _frames(max(wal_dir.glob("*.wal")))):
+            if record[_RECORD_TYPE] == _METADATA:
+                return int(fields_of(record[_RECORD_DATA])[_METADATA_MEMBER])
+    raise ValueError(f"{wal_dir} does not name its member")
+
+
 def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
     """Returns etcd's requests past a Raft index, each with whether it is known to be committed.
 
@@ -87,6 +97,18 @@ def members_after(
     Returns the addresses of all members and of the voters, the ids that those changes removed, the addresses
     that changes add which are not known to be committed, and whether any such change could alter the members.
     """
+    members, voting, removed, coming, is_changing = _after_changes(wal_dir, index, voters, urls)
+    return sorted(members.values()), sorted(members[each] for each in voting), removed, coming, is_changing
+
+
+def voters_after(wal_dir: Path, index: int, voters: set[int], urls: dict[int, str]) -> set[int]:
+    """Does as `members_after`, and returns the voters' ids."""
+    return _after_changes(wal_dir, index, voters, urls)[1]
+
+
+def _after_changes(
+    wal_dir: Path, index: int, voters: set[int], urls: dict[int, str]
+) -> tuple[dict[int, str], set[int], set[int], list[str], bool]:
     entries, commit = _last_entries(wal_dir)
     # An id is never used again, so the order of the changes does not matter.
     named = collections.defaultdict[int, set[int]](set)
@@ -106,8 +128,7 @@ def members_after(
     voting = members.keys() & (voters | named[_ADD_VOTER])
     # Several nodes may ask for one removal, and all but the first then do nothing.
     is_changing = any(kind != _REMOVE_MEMBER or member in members for kind, member in pending)
-    voter_urls = sorted(members[each] for each in voting)
-    return sorted(members.values()), voter_urls, named[_REMOVE_MEMBER], coming, is_changing
+    return members, voting, named[_REMOVE_MEMBER], coming, is_changing
 
 
 def read_puts(wal_dir: Path, end: int) -> dict[int, bytes]:

@@ -60,6 +60,8 @@ class Holding(msgspec.Struct, frozen=True):
     places: tuple[str, ...] = ()
     # As `Standby.could_vote`.
     could_vote: bool = False
+    # Its stopped member's log cannot be read on from its archive, since it was trimmed past that or damaged.
+    has_gap: bool = False
 
     def needs_votes(self, count: int) -> bool:
         """Returns whether its member could not be elected by fewer than so many."""
@@ -68,7 +70,7 @@ class Holding(msgspec.Struct, frozen=True):
     @property
     def reach(self) -> int:
         """How far a recovery from this disk would get: its archive takes in the rest of its log."""
-        return self.archived and max(self.archived, self.logged)
+        return self.archived and max(self.archived, 0 if self.has_gap else self.logged)
 
 
 class Start(enum.Enum):
@@ -241,9 +243,25 @@ def needs_new_log(holdings: Mapping[str, Holding | None]) -> bool:
 
 
 def best_source(holdings: Mapping[str, Holding | None]) -> str:
-    """Returns the replica whose disk a new log should begin from."""
+    """Returns the replica whose disk a new log should begin from.
+
+    A log with a gap counts only if its node can copy a later archive first, which may close the gap.
+    """
     answers = {name: each for name, each in holdings.items() if each is not None}
-    return max(answers, key=lambda name: (answers[name].archived > 0, *_rank(answers[name]), name))
+    return _best_disk(answers, answers.values())
+
+
+def _best_disk(answers: Mapping[str, Holding], running: Collection[Holding]) -> str:
+    def rank(name: str) -> tuple[bool, Origin, RaftEnd, int, str]:
+        each = answers[name]
+        return each.archived > 0, each.origin, _usable_end(each, running) or _NOTHING, each.reach, name
+
+    return max(answers, key=rank)
+
+
+def _usable_end(holding: Holding, running: Collection[Holding]) -> RaftEnd | None:
+    can_copy = any(each.origin == holding.origin and each.archived > holding.archived for each in running)
+    return holding.end if can_copy or not holding.has_gap else None
 
 
 def may_lose(holdings: Mapping[str, Holding | None]) -> bool:
@@ -255,7 +273,8 @@ def may_lose(holdings: Mapping[str, Holding | None]) -> bool:
     newest, is_new_log = find_newest(answers), needs_new_log(holdings)
     if not (is_new_log or any(each.copied for each in answers)):
         return False
-    if is_new_log and (source := holdings[best_source(holdings)]) and source.end != newest.end:
+    source = holdings[best_source(holdings)]
+    if is_new_log and source and _usable_end(source, answers) != newest.end:
         return True
     sound = [each.url for each in answers if each.learner or (each.end and not each.copied)]
     if newest.members is not None and not newest.copied:
@@ -275,7 +294,8 @@ def way_on(holdings: Mapping[str, Holding | None], outsiders: Collection[str] = 
         if may_lose(holdings):
             return f"To go on without {names} and any records that only it has, run `{command} --accept-loss`"
         return f"To go on without {names}, run `{command}`"
-    first, best = "" if has_most else "replace those machines, ", best_source(holdings)
+    first = "" if has_most else "replace those machines, "
+    best = _best_disk({name: each for name, each in holdings.items() if each}, running=())
     return (
         f"Too few voters are left without {names or 'those at earlier addresses'}. Only if that is for good, "
         f"{first}stop every node, run `soundfix recover --from-archive {best}`, and start them"

@@ -27,7 +27,7 @@ from soundfix.cluster.quorum.advice import (
 from soundfix.cluster.quorum.channel import Histories, Order, Peers, Progress
 from soundfix.cluster.quorum.copied_folder import is_copy, note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
-from soundfix.cluster.quorum.etcd_remains import read_remains
+from soundfix.cluster.quorum.etcd_remains import has_gap, read_remains
 from soundfix.cluster.quorum.given_up import load_given_up, save_given_up
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
 from soundfix.cluster.quorum.rejoin import (
@@ -130,6 +130,7 @@ class Voter:
         self._interrupted = False
         self._failed_until_s = 0.0
         self._given_up: set[str] = set()
+        self._gap: tuple[tuple[Stored, int], asyncio.Future[bool]] | None = None
         self._orders = asyncio.Queue[BeginLog]()
 
     async def run(self) -> None:
@@ -167,6 +168,10 @@ class Voter:
     async def holding(self) -> Holding:
         failed = time.monotonic() < self._failed_until_s
         stored, folder = Stored() if failed else await self._member.read(), self._folder
+        logged = stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base
+        is_broken = (
+            0 < folder.archived < logged and folder.log_end.position < logged and await self._has_gap(stored)
+        )
         now_s = time.time()
         return Holding(
             folder.origin,
@@ -181,7 +186,8 @@ class Voter:
             site=folder.site,
             served_s=folder.served_s,
             wall_s=now_s,
-            logged=stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base,
+            logged=logged,
+            has_gap=is_broken,
             copied=is_copy(folder.path / ETCD_FOLDER),
             url=raft_url(self._node),
             voters=stored.voters,
@@ -189,6 +195,13 @@ class Voter:
             places=stored.places,
             given_up=load_given_up(folder.path / ETCD_FOLDER),
         )
+
+    async def _has_gap(self, stored: Stored) -> bool:
+        """Every waiting replica asks ten times a second, so the answer is kept while the disk is the same."""
+        path, archived = self._folder.path, self._folder.archived
+        if self._gap is None or self._gap[0] != (stored, archived):
+            self._gap = (stored, archived), asyncio.ensure_future(asyncio.to_thread(has_gap, path, archived))
+        return await asyncio.shield(self._gap[1])
 
     def go_on_without(self, names: Sequence[str]) -> None:
         """Takes the operator's word that these nodes' disks are lost, until there is a majority again.
