@@ -1,10 +1,14 @@
 """A site that is given a replaced history back ends as one that had both histories from the start."""
 
+import asyncio
 import random
+import shutil
 
 import pytest
 
+from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.giving_back import Parcel, take_parcel
+from soundfix.cluster.handover import Handover, differing_steps
 from soundfix.cluster.late_histories import merge_set_aside
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
@@ -14,11 +18,17 @@ from soundfix.store.ledger.settings import hash_token, token_id_of
 from soundfix.store.queries.export import StoredReport
 from soundfix.store.queries.types import Query
 from soundfix.store.recovery.archive_files import export_archive
+from soundfix.store.recovery.lacking import lacking_among
+from soundfix.store.reports.drafts import Draft, pack_copies
+from soundfix.store.schema.copies import copies_among
+from soundfix.store.segments.directory import DAY_S
+from tests.support.cluster.folders import writing
 from tests.support.cluster.giving_back import give_back, recover
 from tests.support.cluster.retention import ask
 from tests.support.cluster.service import stored_reports
 from tests.support.cluster.simulation import Cluster
 from tests.support.cluster.withdrawals import HONEST, ROGUE, send
+from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import START_S, report
 from tests.support.web.locating import calibration, heartbeats, shot, spot
 
@@ -232,3 +242,60 @@ def test_what_the_other_history_took_after_the_site_had_barred_its_token_is_with
             (each["array"], each["token"], each.get("withdrawn")) for each in stored_reports(cluster, node)
         ]
         assert found == [("before", token, None), ("after", f"held/{token}", True)]
+
+
+def test_a_second_token_s_copy_of_a_report_in_a_segment_that_both_histories_have_is_given(tmp_path):
+    def draft_of(store, made, sender):
+        return Draft([made], [sender], store.ledger.roster)
+
+    async def gather(parcel):
+        given.extend(lacking_among(parcel.reports, site, 0))
+        return 0
+
+    own, site, given = tmp_path / "own" / ARCHIVE_FILE, tmp_path / "site" / ARCHIVE_FILE, []
+    with writing(own.parent) as store:
+        for day in range(3):
+            draft = draft_of(store, report(seq=day), "first")
+            store.apply(draft.record(draft.rows, START_S + day * DAY_S, store.state.next_report_id))
+            store.flush()
+        store.writer.seal_all()
+    shutil.copytree(own.parent, site.parent)
+    with writing(own.parent) as store:
+        draft = draft_of(store, report(seq=0), "second")
+        record = draft.record(draft.rows[:0], START_S + 3 * DAY_S, store.state.next_report_id)
+        _, copies = copies_among(draft.rows, store.archive.reports_by_id(0, 1))
+        record.copies = pack_copies(draft.rows, copies, record.received_s)
+        store.apply(record)
+    asyncio.run(Handover(differing_steps(own, site, {})).finish(gather))
+    assert [(each.seq, each.token, each.first_received) for each in given] == [
+        (0, "second", START_S + 3 * DAY_S)
+    ]
+
+
+@open_bug("A report that the site has too keeps the site's time of receipt, though the other's is earlier")
+def test_a_report_that_both_histories_received_goes_by_the_earlier_receipt(monkeypatch, tmp_path):
+    with new_cluster(monkeypatch, tmp_path / "site") as cluster:
+        cluster.start()
+        story = Story(cluster, 0)
+        cluster.run(1)
+        export_archive(cluster.nodes[0].archive, cluster.folder / "fork")
+        story.bring("first", "oak", 1)
+        recover(cluster)
+        since_s = cluster.wall_s - 0.1
+        story.bring("first", "oak", 1)
+        ask(cluster, lambda service: service.withdraw(None, "oak", since_s, None, "Ada", places="keep"))
+        give_back(cluster, 0)
+        assert [each.get("withdrawn") for each in stored_reports(cluster, cluster.nodes[0])] == [None]
+
+
+def test_a_token_that_only_the_replaced_history_has_heard_from_can_be_withdrawn(monkeypatch, tmp_path):
+    with new_cluster(monkeypatch, tmp_path / "site") as cluster:
+        cluster.start()
+        cluster.run(1)
+        export_archive(cluster.nodes[0].archive, cluster.folder / "fork")
+        Story(cluster, 0).bring("first", "oak", 1)
+        recover(cluster)
+        ask(cluster, lambda service: service.revoke_token(id_of("first")))
+        ask(cluster, lambda service: service.withdraw(id_of("first"), None, START_S, None, "Ada"))
+        give_back(cluster, 0)
+        assert [each.get("withdrawn") for each in stored_reports(cluster, cluster.nodes[0])] == [True]

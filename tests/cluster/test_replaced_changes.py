@@ -18,7 +18,6 @@ from tests.support.cluster.giving_back import give_back, recover
 from tests.support.cluster.retention import ask
 from tests.support.cluster.simulation import Cluster
 from tests.support.cluster.withdrawals import HONEST, send
-from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import START_S
 from tests.support.web.locating import calibration, heartbeats, shot, spot
 
@@ -133,7 +132,6 @@ def test_a_shorter_limit_and_a_mark_with_no_sound_are_shown_and_not_made(cluster
     assert cluster.nodes[0].service.retention.days == 30
 
 
-@open_bug("Of two histories, the limit that has been written less often passes for the earlier one")
 def test_a_longer_limit_is_made_or_shown_though_the_site_has_changed_its_own_more_often(cluster):
     ask(cluster, lambda service: service.retention.limit(900, SERVICE_ITSELF))
     recover(cluster)
@@ -141,3 +139,9 @@ def test_a_longer_limit_is_made_or_shown_though_the_site_has_changed_its_own_mor
         ask(cluster, lambda service, days=days: service.retention.limit(days, SERVICE_ITSELF))
     fault = give_back(cluster, 0).fault
     assert cluster.nodes[0].service.retention.days == 900 or "kept for 900 days" in (fault or "")
+
+
+def test_a_limit_that_both_histories_had_is_no_change_though_the_site_has_since_set_another(cluster):
+    recover(cluster)
+    ask(cluster, lambda service: service.retention.limit(20, SERVICE_ITSELF))
+    assert not give_back(cluster, 0).fault and cluster.nodes[0].service.retention.days == 20

@@ -3,14 +3,15 @@
 import asyncio
 import shutil
 import time
+from functools import partial
 
 from soundfix.cluster.backup.stopped import read_history
 from soundfix.cluster.backup.told_records import LATE_PREFIX, later_records, pages_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.giving_back import take_parcel
-from soundfix.cluster.replaced_histories import precautions_of
-from soundfix.store.ledger.settings import VALUE_PREFIX
+from soundfix.cluster.handover import Handover, precautions_of
 from soundfix.store.recovery.archive_files import RESTORED_POSITION, restore_archive
+from tests.support.cluster.logs import within_deadline
 from tests.support.connectors.alerts import site, until_placed, until_served
 from tests.support.connectors.waking_the_right_ranger import phone
 from tests.support.web.scripted import Node, wait_for
@@ -82,18 +83,14 @@ def test_the_records_of_a_history_that_comes_after_the_new_log_began_are_taken_o
 ):
     """The webhook is added in the replaced history, so the site gives it another key."""
 
+    async def give_and_wait():
+        archive = restored / ARCHIVE_FILE
+        await Handover(precautions_of(later, archive)).finish(partial(take_parcel, node.service, archive))
+        while await node.service.get_values(LATE_PREFIX):
+            await asyncio.sleep(0.05)
+
     def give_records():
-        for parcel in precautions_of(later, restored / ARCHIVE_FILE):
-            taking = take_parcel(node.service, restored / ARCHIVE_FILE, parcel)
-            asyncio.run_coroutine_threadsafe(taking, node._loop).result()
-        wait_for(
-            lambda: (
-                not any(
-                    key.startswith(VALUE_PREFIX + LATE_PREFIX) and each.value
-                    for key, each in dict(node.service.settings).items()
-                )
-            )
-        )
+        asyncio.run_coroutine_threadsafe(within_deadline(give_and_wait()), node._loop).result()
 
     site.edit('{name = "first"', '# {name = "first"')
     with site.node() as node:

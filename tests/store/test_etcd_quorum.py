@@ -226,6 +226,7 @@ class Replaced(Scripted):
     def __init__(self):
         super().__init__()
         self.origin, self.written = b"origin", []
+        self.kv = SimpleNamespace(Compact=lambda request, timeout: self.put(None, request))
 
     def replace(self):
         self.origin, self.stamp, self.revision = b"other", None, 2
@@ -239,7 +240,11 @@ class Replaced(Scripted):
         return self.revision
 
 
-@pytest.mark.parametrize("call", [EtcdLog.head, lambda log: log.append(b"old")], ids=["head", "append"])
+@pytest.mark.parametrize(
+    "call",
+    [EtcdLog.head, lambda log: log.append(b"old"), lambda log: log.trim(5)],
+    ids=["head", "append", "trim"],
+)
 def test_nothing_is_written_to_a_cluster_that_has_replaced_this_one(call):
     async def test():
         log = EtcdLog(members := [Replaced(), Replaced(), Replaced()], b"origin", 0, ELECTION_TIMEOUT_S)

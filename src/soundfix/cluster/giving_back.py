@@ -1,6 +1,6 @@
 """Takes into the site what another history may have acknowledged, and the site's own history lacks.
 
-Whatever the cause, such a history comes as a series of `Parcel`s, which `replaced_histories` makes. The
+Whatever the cause, such a history comes as a series of `Parcel`s, which a `Handover` sends. The
 result should be that of a site which had both histories from the start. So each report comes once for each
 token that brought it, and is judged by when it was first received. Taking a parcel twice changes nothing.
 """

@@ -19,7 +19,7 @@ from soundfix.cluster.backup.stopped import History, read_survivors
 from soundfix.cluster.errors import RETRY_AFTER_S, Unavailable
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside, write_durably
 from soundfix.cluster.giving_back import take_parcel
-from soundfix.cluster.replaced_histories import Handover, precautions_of
+from soundfix.cluster.handover import Handover, precautions_of
 from soundfix.cluster.service import Service
 from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
 
@@ -67,12 +67,12 @@ def _name_uncancelled(noted: list[tuple[Path, Withdrawal]], service: Service) ->
 
 
 async def _merge(history: History, service: Service, archive: Path) -> int:
-    handover: Handover | None = None
+    handover = Handover(precautions_of(history, archive))
     while True:
         with contextlib.suppress(Unavailable):
             if service.ready:
-                await service.until_archived()
-                handover = handover or Handover(await asyncio.to_thread(precautions_of, history, archive))
                 await handover.finish(functools.partial(take_parcel, service, archive))
+                if handover.damage:
+                    raise handover.damage
                 return handover.count
         await asyncio.sleep(RETRY_AFTER_S)

@@ -40,7 +40,7 @@ from soundfix.store.queries.marked_sounds import KnownIncident, describe_inciden
 from soundfix.store.queries.types import StoredIncident
 from soundfix.store.reports.first_receipts import FIRST_RECEIPTS_PREFIX
 from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
-from soundfix.store.schema.retention import DAYS_KEY, KEPT_PREFIX, days_of
+from soundfix.store.schema.retention import DAYS_KEY, KEPT_PREFIX, SET_PREFIX, days_of
 from soundfix.store.schema.state import Setting
 
 _FILE_PREFIX = "given-changes-"
@@ -298,9 +298,14 @@ class _Merge:
         """Only a longer limit is made, since a deletion cannot be undone."""
         theirs = self._theirs.settings.get(DAYS_KEY, Setting(DAYS_KEY))
 
+        # Counts of writes mean nothing between two logs, but a release up to 0.8.0 recorded nothing else.
+        when = self._theirs.settings.get(key := f"{SET_PREFIX}{theirs.version}")
+        set_s = msgspec.msgpack.decode(when.value) if when and when.value else 0.0
+        is_new = when != self._ours.get(key) and set_s > self._theirs.since_s
+
         def decide() -> Change | str:
             ours, days = self._ours.get(DAYS_KEY, Setting(DAYS_KEY)), days_of(self._theirs.settings)
-            if theirs.value == ours.value or theirs.version < ours.version:
+            if theirs.value == ours.value or (theirs.version < ours.version and not is_new):
                 return ""
             if (days or math.inf) > (days_of(self._ours) or math.inf) and theirs.version > ours.version:
                 return Change(DAYS_KEY, theirs.value)

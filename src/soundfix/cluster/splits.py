@@ -10,15 +10,18 @@ import functools
 import logging
 from pathlib import Path
 
+from soundfix.cluster.backup.stopped import read_survivors
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import differing_archives, replaced_archives, write_durably
 from soundfix.cluster.giving_back import take_parcel
+from soundfix.cluster.handover import Handover, differing_steps, replaced_steps
 from soundfix.cluster.replaced_changes import PendingChanges
-from soundfix.cluster.replaced_histories import DONE_FILE, UNREADABLE, Handover, owed_archives, parcels_of
+from soundfix.cluster.replaced_histories import DONE_FILE, UNREADABLE, owed_archives
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.day_sums import ROUND_VALUE
 from soundfix.cluster.tasks import keep_running, running
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 _GIVEN = "gave the site %d reports and changes that only %s had"
 _LOOK_EVERY_S = 1.0
@@ -79,7 +82,12 @@ class Splits:
     async def _give_back(self, service: Service, path: Path, since_s: float | None) -> int:
         """Only a replaced history has a `since_s`. Damage is raised once all that can be read is given."""
         archive = self._folder.archive
-        handover = Handover(await asyncio.to_thread(parcels_of, path, archive, since_s))
+        if since_s is None:
+            handover = Handover(differing_steps(path, archive, dict(service.settings)))
+        elif histories := await asyncio.to_thread(read_survivors, [path.parent]):
+            handover = Handover(replaced_steps(histories[0], archive, since_s))
+        else:
+            raise ArchiveDamaged("it can no longer be read")
         while True:
             try:
                 await handover.finish(functools.partial(take_parcel, service, archive))

@@ -32,6 +32,7 @@ from soundfix.store.schema.retention import (
     HORIZON_KEY,
     KEPT_PREFIX,
     SEEN_PREFIX,
+    SET_PREFIX,
     Horizon,
     days_of,
     horizon_of,
@@ -82,7 +83,12 @@ class Retention:
     async def limit(self, days: int | None, caller: Caller) -> None:
         """Set the limit."""
         value = None if days is None else _encode(days)
-        await write(self._replica, caller, lambda: DAYS_KEY if self.days == days else Change(DAYS_KEY, value))
+
+        def decide() -> Change | str:
+            when = {f"{SET_PREFIX}{self._ledger.next_version(DAYS_KEY)}": _encode(self._now_s())}
+            return DAYS_KEY if self.days == days else Change(DAYS_KEY, value, beside=when)
+
+        await write(self._replica, caller, decide)
 
     async def keep_measuring(self) -> NoReturn:
         """Keep the metrics and the fault up to date."""

@@ -163,8 +163,10 @@ class EtcdLog:
         if through <= self._base:
             return
         request = rpc.CompactionRequest(revision=through - self._position_from_revision)
+        if not await self._quorum.may_write_through(member := self._quorum.member):
+            raise Unavailable("cannot trim the log: its member has not shown this log's stamp")
         try:
-            await self._quorum.member.kv.Compact(request, timeout=_WRITE_TIMEOUT_S)
+            await member.kv.Compact(request, timeout=_WRITE_TIMEOUT_S)
         except rpc.AioRpcError as error:
             if not _is_compacted(error):
                 raise Unavailable(f"cannot trim the log: {error.details()}") from error

@@ -1,8 +1,11 @@
 """Compares archives that have numbered their reports differently. Every call blocks."""
 
+import bisect
 import contextlib
 import dataclasses
+import logging
 import math
+import zlib
 from collections import defaultdict
 from collections.abc import Mapping
 from pathlib import Path
@@ -15,7 +18,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT, Names, Roster
 from soundfix.site.feed.withdrawals import is_lost
 from soundfix.site.storage.repeats import IDENTITY
-from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.reader import Archive, copies_key
 from soundfix.store.ledger.machine import Ledger
 from soundfix.store.ledger.senders import SENDER_PREFIX, read_all
 from soundfix.store.queries.deletion import reports_at
@@ -23,14 +26,15 @@ from soundfix.store.queries.export import StoredReport, as_reports, export_repor
 from soundfix.store.recovery.archive_files import read_catalogue
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.first_receipts import FirstReceipts
-from soundfix.store.schema.blocks import ArchiveDamaged, join
+from soundfix.store.schema.blocks import ArchiveDamaged, OldBlockDamaged, join
 from soundfix.store.schema.copies import COPY
 from soundfix.store.schema.state import Setting
 from soundfix.store.segments.directory import Series
-from soundfix.store.segments.files import span_of
+from soundfix.store.segments.files import folder_of, names_in, span_of
 from soundfix.store.segments.reports import CHUNK_REPORTS
 
 _decode_lines = msgspec.json.Decoder(StoredReport).decode_lines
+_logger = logging.getLogger(__name__)
 
 
 def is_at_odds_with_feed(archive: Archive) -> bool:
@@ -68,6 +72,32 @@ def unshared_ids(path: Path, other_path: Path, step: int) -> list[range]:
     return found
 
 
+def ids_copied_since(path: Path, other_path: Path, step: int) -> list[range]:
+    """Return the ids that `unshared_ids` leaves out, where this archive may know of further senders.
+
+    A copy can come long after its report's segment was sealed. A node that is no replica may lack that
+    segment, and the replicas then give those copies.
+    """
+    own, other = (_copies_digests(each) for each in (path, other_path))
+    chunks = sorted({key % copies_key(1, 0) for key, digest in own.items() if other.get(key) != digest})
+    names = read_catalogue(path).keys() & read_catalogue(other_path).keys() & names_in(folder_of(path))
+    found = []
+    for first, stop in sorted(span[1:] for span in map(span_of, names) if span[0] is Series.REPORTS):
+        low, high = (
+            bisect.bisect_left(chunks, at / CHUNK_REPORTS) for at in (first + 1 - CHUNK_REPORTS, stop)
+        )
+        for start in (chunk * CHUNK_REPORTS for chunk in chunks[low:high]):
+            ids = range(max(start, first), min(start + CHUNK_REPORTS, stop))
+            found += [ids[at : at + step] for at in range(0, len(ids), step)]
+    return found
+
+
+def _copies_digests(path: Path) -> dict[int, int]:
+    with contextlib.closing(Archive(path, 0)) as archive:
+        blocks = archive.scan("SELECT key, block FROM copies") if archive.has("copies") else ()
+        return {key: zlib.crc32(block) for key, block in blocks}
+
+
 def stored_reports(path: Path, ids: range) -> list[StoredReport]:
     """Return an archive's reports with these ids, with none marked as withdrawn."""
     with contextlib.closing(Archive(path, 0)) as archive:
@@ -92,8 +122,12 @@ def deliveries_since(archive: Archive, ledger: Ledger, first_id: int) -> list[St
     copies = join(ledger.take_changes().copies, COPY)
     copies = copies.compress(~copies["differs"] & (copies["id"] >= archive.horizon().report_id))
     ids, stored_id = np.unique(copies["id"]), archive.state().next_report_id
-    newer = ledger.reports.by_id(stored_id, ledger.state.next_report_id)
-    known = join([reports_at(archive, ids[ids < stored_id].tolist()), newer], REPORT)
+    known = ledger.reports.by_id(stored_id, ledger.state.next_report_id)
+    try:
+        known = join([reports_at(archive, ids[ids < stored_id].tolist()), known], REPORT)
+    except OldBlockDamaged as error:  # That must not cost the reports themselves.
+        _logger.warning("cannot tell which stored reports further tokens have brought: %s", error)
+        copies = copies.compress(copies["id"] >= stored_id)
     originals = known[known["id"].searchsorted(copies["id"])]
     return _deliveries(rows, originals, copies, ledger.roster, ledger.applier.receipts)
 

@@ -5,6 +5,7 @@ A deletion is one record of the log, so every node deletes the same. It is made 
 | Key | Holds |
 |---|---|
 | `retention/days` | The limit. |
+| `retention/set/VERSION` | When an admin set this version of the limit. |
 | `retention/seen/VERSION` | When a leader first saw this version of the limit. |
 | `retention/horizon` | The newest `Horizon`. An archive that stores it deletes the reports behind it. |
 | `retention/epochs/VERSION` | The spans of epochs that this version of the horizon deletes. |
@@ -20,6 +21,7 @@ from soundfix.store.schema.state import Setting
 
 RETENTION_PREFIX = "retention/"
 DAYS_KEY = "retention/days"
+SET_PREFIX = "retention/set/"
 SEEN_PREFIX = "retention/seen/"
 HORIZON_KEY = "retention/horizon"
 DELETED_EPOCHS_PREFIX = "retention/epochs/"
