@@ -15,6 +15,7 @@ from bench.audio import kinds, render, synthetic
 from bench.audio.figures import SHOT_AT_1_M, detect, in_forest
 from soundfix.detect.classifier import AFTER_ONSET_S, CLIP_S
 from soundfix.detect.clips import ClipFolder
+from soundfix.detect.detector import Detector, DetectorOptions
 from soundfix.model.report import Report
 from tests.support.detect.detect_command import COMMAND, audio, run  # noqa: F401
 
@@ -117,3 +118,23 @@ def test_a_near_shot_is_a_gunshot_though_it_is_dry_and_may_clip(range_m):
         in_forest(SHOT_AT_1_M * render.shot(16_000, rng), MICS_M, 16_000, range_m, rng)[0] for _ in range(10)
     ]
     assert [detect(each.clip(-1, 1), MICS_M, 16_000)[0].kind for each in shots].count("gunshot") >= 9
+
+
+@pytest.mark.parametrize("fault", ["hiss", "hum", "silence"])
+def test_one_failed_microphone_of_two_is_named_and_costs_no_shot(fault):
+    rng, microphones_m = np.random.default_rng(3), MICS_M[:2]
+    heard = np.concatenate(
+        [
+            in_forest(SHOT_AT_1_M * render.shot(16_000, rng), microphones_m, 16_000, 400, rng)[0]
+            for _ in range(4)
+        ]
+    )
+    healthy, failed = (
+        Detector(microphones_m, 16_000, DetectorOptions(array="a", boot=1, start_s=0, heartbeat_s=0))
+        for _ in range(2)
+    )
+    healthy.take(heard)
+    hum = 0.02 * np.sin(2 * np.pi * 50 * np.arange(len(heard)) / 16_000)
+    heard[:, 1] = {"hiss": rng.normal(0, 0.004, len(heard)), "hum": hum, "silence": 0}[fault]
+    assert [report.kind for report in failed.take(heard)] == ["gunshot"] * 4
+    assert (healthy.deaf_channels, failed.deaf_channels) == (set(), {1})

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from scipy import fft
 
+from soundfix.detect.channels import hearing, prominences_db
 from soundfix.model.arrays import Floats
 
 CLIP_S = 2.56
@@ -39,7 +40,8 @@ _SAW_LOG_ODDS = 3.0
 
 def shot_or_other(samples: Floats, rate_hz: int) -> str:
     """Label a bang that begins `AFTER_ONSET_S` before the end of (samples, channels)."""
-    return "gunshot" if log_odds(samples, rate_hz)[0] > _SHOT_LOG_ODDS else "other"
+    has_heard = hearing(prominences_db(samples.T, len(samples) - round(AFTER_ONSET_S * rate_hz), rate_hz))
+    return "gunshot" if log_odds(samples[:, has_heard], rate_hz)[0] > _SHOT_LOG_ODDS else "other"
 
 
 def saw_or_other(samples: Floats, rate_hz: int) -> str:
@@ -69,7 +71,7 @@ def log_odds(samples: Floats, rate_hz: int) -> Floats:
 
 def spectrogram(samples: Floats, rate_hz: int) -> Floats:
     """Return (frames, bands, 3): the level in long frames, in short ones, and over the background."""
-    # A microphone that has failed is the quietest or the loudest.
+    # Of three or more microphones, one that has failed is the quietest or the loudest.
     wave = samples[:, np.argsort([channel.var() for channel in samples.T])[samples.shape[1] // 2]]
     fine, brief = (_powers(wave, rate_hz, frame_s) for frame_s in _FRAMES_S)
     floor = _RANGE * fine.max() + np.finfo(np.float32).tiny

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from scipy import fft, signal
 
+from soundfix.detect.channels import hearing, prominences_db
 from soundfix.detect.classifier import AFTER_ONSET_S, CLIP_S, saw_or_other, shot_or_other
 from soundfix.detect.directions import Beamformer, Bearing, spans
 from soundfix.detect.lasting import FRAMES_PER_SPAN, LastingFinder
@@ -36,6 +37,7 @@ _LEAST_RELIABILITY = 0.01
 # A microphone has failed if it misses so many sounds in a row whose other phases agree this well.
 _MISSES_OF_A_FAULT = 3
 _CLEAR_AGREEMENT = 0.4
+_CLEAR_PROMINENCE_DB = 15.0  # With no directions, a bang is clear if it stands so far out in some channel.
 # A source that has kept one direction for this long, such as a river or a pump, is reported less often.
 _FIXTURE_S = 1800.0
 _FIXTURE_EVERY_S = 60.0
@@ -142,6 +144,8 @@ class Detector:
             bearing = self._direct_bearing(self._beamformer, start)
             # The pick is of the first microphone that the sound reached, and a report is of their centre.
             time_s += float((self._leads_s @ bearing.doa).max())
+        elif (levels_db := prominences_db(self._audio, start, self._rate_hz)).max() > _CLEAR_PROMINENCE_DB:
+            self._note_missing(tuple(np.flatnonzero(~hearing(levels_db)).tolist()))
         return _Sound(kind, clip_end, time_s, bearing, onset.power, onset.duration_s)
 
     def _direct_bearing(self, beamformer: Beamformer, start: int) -> Bearing:
@@ -189,6 +193,10 @@ class Detector:
             self._options.keep_clip(report, clip, self._rate_hz)
         return report
 
+    def _note_missing(self, channels: tuple[int, ...]) -> None:
+        """Count a clear sound against the channels that did not hear it, and clear the others."""
+        self._num_missed = (self._num_missed + 1) * np.isin(np.arange(len(self._num_missed)), channels)
+
     def _report(
         self,
         time_s: float,
@@ -200,9 +208,7 @@ class Detector:
         options, is_sound = self._options, kind != HEARTBEAT
         self._seq += 1
         if bearing and bearing.agreement > _CLEAR_AGREEMENT:
-            self._num_missed = (self._num_missed + 1) * np.isin(
-                np.arange(len(self._num_missed)), bearing.deaf
-            )
+            self._note_missing(bearing.deaf)
         bearing = None if bearing and bearing.is_ambiguous else bearing
         reliability = round(max(bearing.agreement, _LEAST_RELIABILITY), 2) if bearing else 0.0
         return Report(
