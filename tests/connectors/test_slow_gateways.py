@@ -67,7 +67,7 @@ def test_a_retraction_quotes_the_time_kind_and_place_that_were_sent(site, phone)
         until_served(node)
         (second,) = node.publish(node.line(502, time=1.8e9 + 12, incident=first.incident))
         until_served(node)
-        node.publish(*(node.line(revises=each, kind="other") for each in (first, second)))
+        node.publish(*(node.line(revises=each, status="retracted") for each in (first, second)))
         until_served(node)
     when, where, link = phone.messages[0]["message"].replace(", in Río Sur", "").splitlines()
     assert phone.titles[1:] == ["RETRACTED: Gunshot"]

@@ -93,12 +93,15 @@ def test_a_site_that_was_never_tied_sends_nothing_after_a_takeover(site):  # noq
     assert (site.ranger.num_requests, site.tak.replayed) == (0, {})
 
 
-def test_a_saw_that_proves_another_engine_is_retracted(site):  # noqa: F811
+def test_a_saw_that_proves_another_engine_is_shown_as_that_until_it_is_retracted(site):  # noqa: F811
     with site.node() as node:
         until_placed(node)
         (saw,) = node.publish(node.line(kind="chainsaw", sort="lasting"))
         wait_for(lambda: site.counts() == (1, 1, 1, 2))
-        node.publish(node.line(revises=saw, kind="other"))
+        (engine,) = node.publish(node.line(revises=saw, kind="other"))
+        wait_for(lambda: site.event["title"].startswith("Other"))
+        assert site.event["state"] != "resolved"
+        node.publish(node.line(revises=engine, status="retracted"))
         wait_for(lambda: site.event["state"] == "resolved" and not site.tak.items)
 
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from soundfix.model.report import OTHER_KIND
+from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
 from tests.support.locate.forest import START_S, drone, hear, numbered
@@ -91,6 +91,50 @@ def test_nor_is_any_other_located_bang_on_calm_ground(x_m, time_s, echo_s):
     assert set(doubts(played(bang, echoes, shots(120.0), until_s=150))) == {None}
 
 
+def ringing(reports, after_s):
+    """The same arrays' reports of the forest's ringing, which come from all sides."""
+    later, rng = reports.copy(), np.random.default_rng(1)
+    turns = rng.uniform(0, 2 * np.pi, len(later))
+    later["kind"], later["doa"] = OTHER_KIND, np.column_stack([np.cos(turns), np.sin(turns), 0 * turns])
+    waits_s = after_s + rng.uniform(0, 0.5, len(later))
+    later["array_time_s"] += waits_s
+    later["received_s"] += waits_s
+    return later
+
+
+def test_nor_is_the_ringing_of_a_loud_shot():
+    shot = shots(60.0, count=49)
+    assert "thunder" not in doubts(played(shot, ringing(shot, 1.2), shots(120.0), until_s=150))
+
+
+@pytest.mark.parametrize("kind", [CHAINSAW_KIND, OTHER_KIND])
+@pytest.mark.parametrize("num_saws", [0, 2])
+def test_nor_is_a_brief_cut_of_a_saw_that_detectors_mostly_cannot_name(kind, num_saws):
+    cut = drone(GROVE, np.array([100.0, 100, 0]), 60, 72, kind=OTHER_KIND, half_range_m=750)
+    cut["kind"][:: 2 + num_saws] = kind
+    assert "thunder" not in doubts(played(cut, shots(120.0), until_s=150))
+
+
+def test_nor_is_a_sound_with_no_line_whose_levels_fall_away_from_one_spot():
+    heard = ringing(hear(GROVE, 100.0, 100.0, 60.0, 32), 0.0)
+    ranges_m = np.linalg.norm(GROVE.placements["position_m"][heard["array"]] - (100, 100, 0), axis=1)
+    heard["array_time_s"] += np.random.default_rng(2).uniform(-1, 0, 32)
+    for levels_db, doubt in ((115 - 20 * np.log10(ranges_m) - 0.01 * ranges_m, None), (70, "thunder")):
+        heard["level_db"] = levels_db + np.random.default_rng(3).normal(0, 2, 32)
+        assert doubts(played(heard, shots(120.0), until_s=150))[-1] == doubt
+
+
+def test_nor_is_one_that_only_a_patch_of_arrays_hears():
+    heard = ringing(hear(GROVE, 100.0, 100.0, 60.0, 16), 0.0)
+    assert doubts(played(heard, shots(120.0), until_s=150))[-1] is None
+
+
+def test_a_storm_is_not_kept_alive_by_the_shots_that_it_has_doubted():
+    shot = shots(400.0, count=49)
+    shot["kind"][::3] = OTHER_KIND
+    assert doubts(played(clap(60.0), shot, shots(800.0), until_s=830)) == ["thunder", None]
+
+
 @open_bug("With no position, nothing shows that it was on the ground")
 def test_nor_is_a_bang_that_cannot_be_located():
     bang = shots(60.0, count=20, kind=OTHER_KIND)
@@ -126,6 +170,16 @@ def test_a_saw_may_be_any_engine_until_it_has_stayed_put_for_20_s():
     assert lines[0].published < START_S + 18 and summarise(lines[:1]).may_be == "engine"
     assert 30 < next(line.published for line in lines if not line.may_be) - START_S < 45
     assert summarise(lines).may_be is None
+
+
+@pytest.mark.parametrize(("step_m", "last"), [(0.0, None), (12.0, "engine")], ids=["still", "creeping"])
+def test_so_may_a_saw_that_is_heard_rev_by_rev(step_m, last):
+    revs = [hear(GROVE, 100 + step_m * rev, 100.0, 10 + 4.3 * rev) for rev in range(8)]
+    for rev in revs:
+        rev["kind"] = CHAINSAW_KIND
+    lines = played(*revs).standing()
+    assert not any(line.sort for line in lines)
+    assert [line.may_be for line in lines] == ["engine"] * 5 + [last] * 3
 
 
 @pytest.mark.parametrize("speed_mps", [4, 12])

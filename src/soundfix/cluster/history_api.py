@@ -100,14 +100,15 @@ class HistoryApi:
         return await self._archiver.search(gather, self._archiver.path, number_of(incident))
 
     async def incidents_of_kinds(
-        self, names: list[str], kinds: Collection[str]
+        self, names: list[str], kinds: Collection[str], told: Collection[str] = ()
     ) -> tuple[int, list[Incident]]:
         """Return a number that rises with each change, and the incidents as they stood at it.
 
-        One with no located event of these kinds is given as retracted.
+        One with no standing event of these kinds is given as retracted. But for one that a tool has been
+        `told` of, an event that was once of these kinds is enough, since that sound was not false.
         """
         await self.until_archived()
-        return await self._archiver.read(read_incidents_of_kinds, names, kinds)
+        return await self._archiver.read(read_incidents_of_kinds, names, kinds, told)
 
     async def incidents(self, query: Query) -> Page[StoredIncident]:
         """Return the incidents that have a matching event."""

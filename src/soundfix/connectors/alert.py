@@ -107,6 +107,8 @@ class Alert:
         """One line for a ranger."""
         incident = self.incident
         words = (incident.kind or "sound").capitalize()
+        if self.earlier and self.earlier.kind and self.earlier.kind != incident.kind:
+            words += f" (first taken for {self.earlier.kind})"
         if incident.possible_repeats:
             words += f", heard {incident.events - incident.possible_repeats} to {incident.events} times"
         elif incident.unlocated_events:

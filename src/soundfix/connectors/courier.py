@@ -289,7 +289,8 @@ class Courier:
         """Store what is to be sent, and return the sending. The names beyond `room` are the first ones."""
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
         now_s, asked_s = service.now_s(), time.monotonic()
-        revision, incidents = await service.incidents_of_kinds(names, outbox.place.kinds_ever)
+        sent = [name for name in names if outbox.records[name].sent]
+        revision, incidents = await service.incidents_of_kinds(names, outbox.place.kinds_ever, sent)
         if service.epoch != epoch:
             # Were that epoch undone before it was noticed, nothing would correct what had been sent by it.
             for name in names:
@@ -325,6 +326,9 @@ class Courier:
         fitting = [table for kind in (incident.kind, told.kind) for table in tables if table.takes(kind)]
         table = (fitting or tables)[0]
         can_show = table.tool.can_show(incident)
+        if table.tool.traits.wakes_people and outbox.has_told_other_kind(incident):
+            outbox.pass_over(incident)
+            return None
         proven_s = min(incident.first_time or 0.0, told.heard_s) + _NOISE_WAIT_S
         # A vague fix has awaited its reports already, so it would gain nothing.
         is_sharp = incident.ellipse is not None and incident.ellipse.semi_major_m <= VAGUE_M

@@ -25,7 +25,7 @@ from soundfix.connectors.told import Place, Records, Summary, Told, pages_of
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location
-from soundfix.site.feed.incidents import Incident
+from soundfix.site.feed.incidents import ALERT_KINDS, Incident
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.queries.types import Line, StoredIncident
 
@@ -271,6 +271,12 @@ class Outbox:
         told = self.records[incident.incident]
         is_news = not told.last_event or last_event_of(incident) > told.last_event
         return not told.sent and is_news and Summary.of(incident, can_show).stands
+
+    def has_told_other_kind(self, incident: Incident) -> bool:
+        """Return whether the tool knows that an incident has proved to be of a kind that alerts nobody."""
+        told = self.records[incident.incident]
+        is_known = told.shown and told.shown.kind == incident.kind and not (told.unanswered or told.check_s)
+        return bool(is_known) and kind_key(incident.kind) not in (*self._place.kinds_ever, *ALERT_KINDS)
 
     def repeats_opening(self, incident: Incident) -> bool:
         """Return whether `draft` would ring a phone with just what an unanswered opening said."""

@@ -31,6 +31,7 @@ from soundfix.locate.fit.beyond import allow_for_distance
 from soundfix.locate.fit.compared import compare_members
 from soundfix.locate.fit.ellipse import honest_covariance
 from soundfix.locate.fit.fuse import fit, remove_member, weigh_members
+from soundfix.locate.fit.kind import LEAST_REPORTS, kind_of_track
 from soundfix.locate.fit.mirror import allow_for_mirror
 from soundfix.locate.fit.misplaced import allow_for_misplacement
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -43,6 +44,7 @@ from soundfix.locate.sources.sky import may_be_sky
 from soundfix.locate.sources.tails import is_tail
 from soundfix.locate.state.memory import LINE, MAX_MEMBERS, NOBODY, RETENTION_S, RIVALS_LINE, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.model.report import GUNSHOT_KIND
 
 PAIR_WAIT_S = 0.9
 """In a degraded region, two reports wait this long for a third before they are published with no fix."""
@@ -126,6 +128,8 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     count, shown, fading = track["count"], event["count"], memory.scratch["now_s"] >= track["fading_s"]
     if not memory.scratch["streaming"] or count < 3:
         return False
+    if _has_changed_kind(memory, track, event, fading):
+        return True
     # While they are few, the newest reports may be another sound's, and the next will soon say.
     if prompted and not fading and 3 <= shown < count < _FEW:
         return False
@@ -144,6 +148,16 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     if fading:
         return bool(prompted and count > shown and shrunk < options["final_shrink"])
     return bool(prompted and count >= 2 * shown and shrunk < options["revise_shrink"])
+
+
+@kernel
+def _has_changed_kind(memory: Memory, track: Record, event: Record, fading: bool) -> bool:
+    """A sound that proves to be a gunshot is news at once. Any other change awaits most of its reports."""
+    was_shot = event["kind"] == GUNSHOT_KIND
+    if track["count"] < LEAST_REPORTS or (was_shot and not fading):
+        return False
+    kind = kind_of_track(memory, track, was_shot)
+    return bool(kind != event["kind"] and (fading or kind == GUNSHOT_KIND))
 
 
 @kernel
@@ -371,6 +385,8 @@ def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     no_fix = (math.nan, math.nan, math.nan)
     covariance = published_covariance(scene, memory, line) if line["count"] > 2 else no_fix
     event, variance_m2 = at(memory.events, number), covariance[0] + covariance[2]
+    is_new = count_listed(memory, line, number) == 0
+    line["kind"] = kind_of_track(memory, line, not is_new and event["kind"] == GUNSHOT_KIND)
     is_refinement = (
         0 < count_listed(memory, line, number) == event["count"]
         and line["kind"] == event["kind"]

@@ -26,7 +26,12 @@ UNCONFIRMED = Caution(
     "can miss by far.",
 )
 CAUTIONS = (
-    Caution(("may_be",), "may be thunder", "It was heard in a storm, so it may be thunder.", MayBe.THUNDER),
+    Caution(
+        ("may_be",),
+        "may be thunder",
+        "Sounds like thunder were heard around that time, so it may be thunder.",
+        MayBe.THUNDER,
+    ),
     Caution(
         ("may_be",),
         "saw or engine",

@@ -31,7 +31,7 @@ class Desk:
     """An arbiter over a history of 40 reports, which can be replaced by a new one at any time."""
 
     def __init__(self, num_arrays=40):
-        reports = np.zeros(40, REPORT)
+        self.reports = reports = np.zeros(40, REPORT)
         reports["id"] = reports["seq"] = range(40)
         reports["array"] = reports["id"] % num_arrays
         self.roster = Roster(Names(f"a{n}" for n in range(40)))

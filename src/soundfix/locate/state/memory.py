@@ -307,6 +307,8 @@ SCRATCH = np.dtype(
         ("start_at", "f8", (MAX_STARTS, 2)),
         ("start_partners", "i8", (MAX_STARTS, 2)),
         ("compared", [("range_m", "f8"), ("rows", "f8", (3, 6))], MAX_MEMBERS),  # see fit/compared.py
+        ("judged", REPORT, MAX_MEMBERS),  # a track's reports, and their ranges: see fit/kind.py
+        ("judged_ranges_m", "f8", MAX_MEMBERS),
         ("point", "f8", 4),
         ("shot", _SHOT),
         ("front", "f8", 4),

@@ -46,7 +46,7 @@ _FASTEST_MPS = 25.0
 # A run is not still until it has stayed put this long since it was found, and this long since it last moved.
 _FIRST_STAY_S, _STAY_S = 10.0, 30.0
 # A run may be any engine until it has stayed put this long.
-_SAW_STAY_S = 20.0
+SAW_STAY_S = 20.0
 _NO_DOUBT, _ENGINE, _SEVERAL = map(RUN_DOUBTS.index, (None, MayBe.ENGINE, MayBe.SEVERAL))
 # A run has moved when it is this far from its anchor, and this many sigmas more. A sawyer keeps to one tree.
 _MOVED_M, _MOVED_SIGMAS = 20.0, 2.5
@@ -111,7 +111,7 @@ def _is_settled(run: Record) -> bool:
 @kernel
 def _has_stayed(run: Record) -> bool:
     """Return whether a run has stayed put for longer than a vehicle seems to, and is not hovering."""
-    unseen_s = max(least_move_m(2 * run["anchor"][2]) / _SLOW_VEHICLE_MPS, _SAW_STAY_S)
+    unseen_s = max(least_move_m(2 * run["anchor"][2]) / _SLOW_VEHICLE_MPS, SAW_STAY_S)
     is_raised = run["state"][2] > run["ground_m"] and is_on_hill(run, run["state"][2] - run["ground_m"])
     return is_still(run) and bool(run["state_s"] >= run["born_s"] + unseen_s) and not is_raised
 

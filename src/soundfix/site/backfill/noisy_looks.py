@@ -10,7 +10,7 @@ from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, HEARTBEAT_KIND
 from soundfix.site.backfill.past import Past, ids_of, near
 from soundfix.site.backfill.windows import Window
 from soundfix.site.feed.doubts import VAGUE_M
-from soundfix.site.feed.storms import RUMBLE_S, Storms, bangs_of
+from soundfix.site.feed.storms import RUMBLE_S, Storms, located_of
 
 # The live locator knows a noise from this long before a sound, and from the arrays in this box round it.
 _LEAD_IN_S, _DISTRICT_BOX = 60.0, (6.0, 6.0, 1.0)
@@ -51,7 +51,7 @@ def sounds_in_noise(past: Past, wanted: Mask, first: list[Proposal]) -> list[Pro
     storms = Storms()
     storms.begin(past.window.since_s)
     storms.hear(past.reports)
-    storms.advance(past.window.until_s, past.epoch, lambda *_: bangs_of(found, past.epoch))
+    storms.advance(past.window.until_s, past.epoch, lambda *_: located_of(found, past.epoch))
     return [judged for sound in sounds if (judged := _judged_in_noise(past, sound, storms))]
 
 

@@ -22,7 +22,7 @@ from soundfix.model.location import Ellipse
 from soundfix.site.dating.link_lags import apply_sound, most_lag_s
 from soundfix.site.dating.live_spans import LiveSpans, has_open_break, made_between
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.feed.plausibility import confidence, source_level_db
+from soundfix.site.feed.plausibility import confidence, ranges_to_m, source_level_db
 
 # Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much,
 # and by the usual delay, since a radio that varies more is slower too.
@@ -140,15 +140,15 @@ def _date(
         time_s, error_s, x_m, y_m, z_m, speed_mps, is_bang, kind = sounds[row]
         first, stop, lasted_s, source_db = edges[row], edges[row + 1], 0.0, np.nan
         if not np.isnan(x_m):
-            ways_s = _ways_s((x_m, y_m, z_m), speed_mps, clock_rows[first:stop], clocks, placements)
+            ranges_m = ranges_to_m((x_m, y_m, z_m), clock_rows[first:stop], clocks, placements)
             for report in range(first, stop):
+                arrival_s = time_s + ranges_m[report - first] / speed_mps
                 if is_bang:
                     # A past sound may have been read by the clocks of its own time, not this epoch's.
-                    onsets_s[report] = time_s + ways_s[report - first]
+                    onsets_s[report] = arrival_s
                 else:
-                    lasted_s = np.fmax(lasted_s, time_s + ways_s[report - first] - onsets_s[report])
-            ways_s *= speed_mps
-            source_db = source_level_db(reports[first:stop], ways_s)
+                    lasted_s = np.fmax(lasted_s, arrival_s - onsets_s[report])
+            source_db = source_level_db(reports[first:stop], ranges_m)
         own = slice(first, stop)
         earliest_s, latest_s, is_open, assumes = _bounds(
             time_s, error_s, lasted_s, reports[own], onsets_s[own], spans, usual_s, tolerance_s, ahead_s
@@ -176,21 +176,6 @@ def _bounds(
     earliest_s = time_s - lasted_s - before_s - error_s - _HIDDEN_DELAY_S - usual_s - ahead_s
     latest_s, assumes = time_s + after_s + error_s, num_aged <= min(_STRAYS, len(reports) - 1)
     return np.floor(earliest_s * 100) / 100, np.ceil(latest_s * 100) / 100, is_open, assumes
-
-
-@brief
-def _ways_s(
-    source_m: tuple[float, float, float], speed_mps: float, rows: Ints, clocks: Table, placements: Table
-) -> Floats:
-    """Return how long a sound takes to the arrays with these clock rows; NaN for NO_ROW."""
-    ways_s = np.full(len(rows), np.nan)
-    for i in range(len(rows)):
-        if rows[i] != NO_ROW:
-            x_m, y_m, z_m = placements[clocks[rows[i]]["placement"]]["position_m"]
-            ways_s[i] = (
-                math.hypot(math.hypot(x_m - source_m[0], y_m - source_m[1]), z_m - source_m[2]) / speed_mps
-            )
-    return ways_s
 
 
 @brief

@@ -23,6 +23,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.anchors import times_to_recall_s
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.followed import NEVER
+from soundfix.site.feed.kinds import proves_shot
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refit import in_place_of
 
@@ -93,7 +94,7 @@ class Arbiter:
             if rest := self._refit(sorted(set(proposal.report_ids) - swapped), proposal.sort):
                 self.offer(*in_place_of(proposal, rest))
             return
-        if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
+        if len(twins) != 1 or self._is_better(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
 
     def has_event(self, proposal: Proposal) -> bool:
@@ -176,6 +177,13 @@ class Arbiter:
             return []
         claims = self._published.owning(proposal.report_ids)
         return [rival for rival, shared in claims if _is_twin(proposal, rival, shared)]
+
+    def _is_better(self, proposal: Proposal, event: Revision, solved: Epoch) -> bool:
+        """Return whether a second opinion is worth a revision, for its place or for its kind."""
+        if _is_news(proposal, event) or _is_sharper(proposal, event, solved):
+            return True
+        has_more = len(proposal.report_ids) > len(event.report_ids)
+        return has_more and proves_shot(proposal, event.location, solved, self._feed_writer.labels)
 
     def _is_mixture(self, proposal: Proposal) -> bool:
         """Return whether stronger events hold most of its reports. The rest are then of their sounds."""

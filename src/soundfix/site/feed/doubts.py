@@ -4,7 +4,7 @@ To lose a shot is worse than to publish thunder, so a doubt never keeps a line b
 doubt, and gets the first that applies. See journal/what-else-a-line-may-be.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import groupby
 from operator import attrgetter
 from typing import NamedTuple
@@ -19,7 +19,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.incidents import ALERT_KINDS, agree
 from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.storms import RUMBLE_S, Bang, Peal, Storms
+from soundfix.site.feed.storms import RUMBLE_S, SOUNDING_S, Located, Peal, Storms
 from soundfix.site.storage.labels import Labels
 
 # Four ghosts in five have no more reports than this and lower log odds, as has one real first line in sixty.
@@ -92,7 +92,8 @@ class Doubts:
         if is_weak(proposal) or (is_vague and len(new.report_ids) <= _FEW_VAGUE_REPORTS):
             return MayBe.NOISE
         if line.kind == SAW:
-            return MayBe.ENGINE
+            # A saw that is heard rev by rev has no run, so its incident must show that it has stayed put.
+            return None if fix and self._published.incidents.has_stayed(line) else MayBe.ENGINE
         return self._compare_shots(new, solved) if fix and is_quiet and line.kind == SHOT else None
 
     def of_unlocated(self, new: Revision, known: MayBe | None) -> MayBe | None:
@@ -108,7 +109,7 @@ class Doubts:
         if self.has_gap:
             self.storms.begin(now_s)
         images, self._images, self.has_gap = self._images, [], False
-        peals = groupby(sorted(self.storms.advance(now_s, epoch, self._bangs)), attrgetter("time_s"))
+        peals = groupby(sorted(self.storms.advance(now_s, epoch, self._located)), attrgetter("time_s"))
         return [
             *(self._of_peals(at_s, together, now_s) for at_s, together in peals),
             *(Later(MayBe.ECHO, line.time or 0.0, line.time or 0.0, line.event) for line in images),
@@ -138,14 +139,22 @@ class Doubts:
             return False
         return not later.arrays.isdisjoint(line.arrays or self._labels.arrays(line.report_ids).tolist())
 
-    def _bangs(self, since_s: float, until_s: float) -> list[Bang]:
-        """Return the located ones of a span that are not themselves taken for thunder."""
-        return [
-            Bang(line.time or 0.0, line.frame, line.x or 0.0, line.y or 0.0, line.ellipse.semi_major_m)
-            for each in self._published.between(since_s, until_s, thoroughly=False)
-            if (line := each.location).ellipse and not line.sort
-            if MayBe.THUNDER not in (line.kind, line.may_be)
-        ]
+    def _located(self, since_s: float, until_s: float) -> Iterator[Located]:
+        """Yield the sounds of a span that are not taken for thunder, and then the engines around it.
+
+        A shot or a saw counts though it may be thunder, or one false peal would bring on the next.
+        """
+        spans_s = (since_s, until_s), (since_s - SOUNDING_S, since_s), (until_s, until_s + SOUNDING_S)
+        seen = set[str]()
+        for span_s in spans_s:
+            for line in (each.location for each in self._published.between(*span_s, thoroughly=False)):
+                is_engine = bool(line.sort) or line.kind == SAW
+                is_thunder = line.kind not in ALERT_KINDS and MayBe.THUNDER in (line.kind, line.may_be)
+                is_wanted = (is_engine or span_s is spans_s[0]) and not is_thunder and line.event not in seen
+                if line.ellipse and is_wanted:
+                    seen.add(line.event)
+                    place = line.frame, line.x or 0.0, line.y or 0.0, line.ellipse.semi_major_m
+                    yield Located(line.time or 0.0, *place, line.kind == SHOT, is_engine)
 
     def may_revise(self, line: Revision, epoch: Epoch) -> bool:
         """A line of a former frame awaits the backfill, and a neighbour may be revising one of its ground."""

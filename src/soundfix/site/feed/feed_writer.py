@@ -25,6 +25,7 @@ from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.doubts import Doubts, Later
 from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, widened_to_earshot
+from soundfix.site.feed.kinds import with_site_kind
 from soundfix.site.feed.plausibility import MOST_CONFIDENCE
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.repeats import Repeats
@@ -121,6 +122,7 @@ class FeedWriter:
         """Publish a proposal as a revision of `previous`, or as a new event. Return the line."""
         cursor = self._next_cursor()
         old = previous.location if previous else None
+        proposal = with_site_kind(proposal, old, solved, self.labels)
         event = old.event if old else make_id("e", cursor)
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
         kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), proposal.fix
@@ -179,13 +181,13 @@ class FeedWriter:
             cursor=str(cursor),
         )
         revision = Revision(location, ids, self.labels.labelled(ids))
-        force_setattr(location, "may_be", self.doubts.of_located(proposal, revision, old, solved))
         if fix is not None:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
             name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
             force_setattr(location, "incident", name or make_id("i", cursor))
-            if location.sort is None and self.repeats.may_repeat(revision, old, frame.by_receipts):
-                force_setattr(location, "may_repeat", True)
+        force_setattr(location, "may_be", self.doubts.of_located(proposal, revision, old, solved))
+        if fix and location.sort is None and self.repeats.may_repeat(revision, old, frame.by_receipts):
+            force_setattr(location, "may_repeat", True)
         if self._undated and solved is not self._undated[0][2]:
             self._date()
         self._published.record(revision)

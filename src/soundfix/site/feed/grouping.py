@@ -1,8 +1,9 @@
 """Names the incident of each located event.
 
-An event keeps its incident from revision to revision, unless it proves to be another source's. An event of a
-run joins the incident that has the run's neighbouring reports. Any other joins the likeliest incident that
-was lately heard at its spot. An engine is a run or a saw, and only its incident may hold several kinds.
+An event keeps its incident from revision to revision, unless it proves to be another source's. A change of
+kind alone ends no incident, since rangers would be told that a real sound was false. An event of a run joins
+the incident that has the run's neighbouring reports. Any other joins the likeliest incident that was lately
+heard at its spot. An engine is a run or a saw, and only its incident takes in events of several kinds.
 """
 
 import itertools
@@ -15,10 +16,12 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.sustained.lines import SAW_STAY_S
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.jit import brief
 from soundfix.model.location import Location
+from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.site.feed.places import (
     APART_Q,
     KINDS,
@@ -61,6 +64,7 @@ LEAST_KIN = 2
 _VEHICLE_MPS, _UNHEARD_S = 15.0, 30.0
 # Two runs that sound together each have a line within this time of any line of the other's.
 _TOGETHER_S = 4.5
+_LEAST_STAYING_LINES = 3  # A vehicle that passes one spot twice has not stayed there.
 _MOST_UNLEARNT = 256  # So many lines are learnt in a fraction of a millisecond.
 _NO_INCIDENT = 0
 # NumPy takes five times as long to make a row from a tuple. The last code pads the row to its full size.
@@ -97,9 +101,17 @@ class Incidents:
         asked = [self._place_of(line)]
         if kin:
             asked += (self._place_of(event) for event, shared in kin if shared >= LEAST_KIN and event.ellipse)
-        own = old.incident if old and old.kind == line.kind else None
+        own, was_unplaced = old.incident if old else None, old is not None and old.ellipse is None
         own_number = number_of(own) if own else _NO_INCIDENT
-        number = self._ask(asked, own_number, old is not None and old.ellipse is None)
+        if old and old.kind != line.kind and (line.kind in ALERT_KINDS or old.kind not in ALERT_KINDS):
+            # It joins any incident of its new kind. Failing one, it leaves its own only if others are in it.
+            number = self._ask(asked)
+            if not number and _is_alone(
+                *self._spots, own_number, self._words[line.frame], number_of(line.event)
+            ):
+                number = own_number
+        else:
+            number = self._ask(asked, own_number, was_unplaced)
         return own if number == own_number else make_id("i", number) if number else None
 
     def beside(self, line: Location) -> Beside | None:
@@ -110,6 +122,10 @@ class Incidents:
             return None
         other, *times_s = _beside(*self._spots, incident, self._words[line.frame], event, line.time or 0.0)
         return Beside(make_id("e", other), *times_s) if other != event else None
+
+    def has_stayed(self, line: Location) -> bool:
+        """Return whether a saw's incident was heard at its spot long before. Call it after `choose`."""
+        return _has_stayed(*self._spots, np.frombuffer(bytearray(self._place_of(line)), PLACE))
 
     def awaits_engine(self, frame: str, x_m: float, y_m: float, time_s: float) -> bool:
         """Return whether an engine fell silent near this spot, shortly before this time."""
@@ -212,6 +228,27 @@ def _beside(
     spot = rows[at]
     other = spot["first"] if spot["place"]["event"] == event else spot["place"]
     return int(other["event"]), silence_s(spot, time_s), float(spot["last_s"] - spot["first"]["time_s"])
+
+
+@brief
+def _is_alone(rows: Table, chains: Ints, size: Ints, incident: int, frame: int, event: int) -> bool:
+    """Return whether an incident is known to have had no other located event."""
+    at = find(Spots(rows, chains, size), incident, frame)
+    return at == NO_SPOT or bool(rows[at]["first"]["event"] == event and not rows[at]["has_several"])
+
+
+@brief
+def _has_stayed(rows: Table, chains: Ints, size: Ints, places: Table) -> bool:
+    place = places[0]
+    at = find(Spots(rows, chains, size), place["incident"], place["frame"])
+    if at == NO_SPOT or rows[at]["place"]["is_moving"] or rows[at]["num_engine_lines"] < _LEAST_STAYING_LINES:
+        return False
+    for known in (rows[at]["first"], rows[at]["place"]):
+        is_sharp = max(known["semi_major_m"], place["semi_major_m"]) <= _MAX_APART_M
+        is_earlier = known["kind"] == SAW_KIND and place["time_s"] - known["time_s"] >= SAW_STAY_S
+        if is_sharp and is_earlier and misfit(place, known, 0.0)[0] <= SAME_Q:
+            return True
+    return False
 
 
 @brief

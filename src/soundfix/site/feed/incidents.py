@@ -12,7 +12,6 @@ import msgspec
 import numpy as np
 
 from soundfix.model.location import Ellipse, Location
-from soundfix.site.feed.places import SAW
 
 ALERT_KINDS = ("gunshot", "chainsaw")
 """Other kinds calibrate the site but alert no one by default."""
@@ -75,8 +74,8 @@ def summarise(events: Sequence[Location]) -> Incident:
     live = located or counted
     times = [event.time for event in live or events if event.time is not None]
     latest = max(live or events, key=lambda event: int(event.cursor))
-    engines = [event for event in live or events if event.sort or event.kind == SAW]
-    kind = max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=latest).kind
+    named = [event for event in live or events if event.sort or event.kind in ALERT_KINDS]
+    kind = max(named, key=lambda event: (event.kind in ALERT_KINDS, int(event.cursor)), default=latest).kind
     alike = [event for event in live if event.kind == kind]
     doubted = max(alike, key=lambda event: (not event.may_be, int(event.cursor)), default=None)
     surest = max(alike, key=lambda event: (event.confidence or 0.0, int(event.cursor)), default=None)

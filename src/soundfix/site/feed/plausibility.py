@@ -6,8 +6,13 @@ with the reports that agree on it, and with a level that suits it. See journal/t
 
 import math
 
+import numpy as np
+
+from soundfix.locate.fit.kind import LOUDEST_ANIMAL_DB, level_at_source_db
 from soundfix.locate.kernels.kernel import kernel
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.jit import brief
 from soundfix.model.location import MayBe
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 
@@ -19,15 +24,24 @@ MOST_CONFIDENCE: dict[str | None, float] = {
 }
 """For a line with that doubt. The locator keeps most thunder back, so what is left is mostly real."""
 
-_LOSS_DB_PER_M = 0.01  # to the air and the foliage, below 1 kHz
-_NEAREST_M = 20.0  # A shorter range is mostly the fix's own error.
 # The arrays hear one sound and share their mistakes, so the odds grow only as a power of the votes.
 _VOTES_POWER = 1.3
-# The loudest animals reach about this level at 1 m, and a shot exceeds it. Insects stay below a saw's.
-_SHOT_DB, _SAW_DB = 108.0, 95.0
+# A shot is louder at 1 m than any animal, and insects stay below a saw's level.
+_SHOT_DB, _SAW_DB = LOUDEST_ANIMAL_DB, 95.0
 _DB_PER_LOG_ODDS = 4.0
 # The arrays' gains may be misstated, so a level can say only so much.
-_MOST_AGAINST, _MOST_FOR_SHOT, _MOST_FOR_SAW = 4.0, 2.0, 0.5
+_MOST_AGAINST, _MOST_FOR_SHOT, _MOST_FOR_SAW = 4.0, 6.0, 0.5
+
+
+@brief
+def ranges_to_m(source_m: tuple[float, float, float], rows: Ints, clocks: Table, placements: Table) -> Floats:
+    """Return how far a sound is from the arrays with these clock rows; NaN for NO_ROW."""
+    ranges_m = np.full(len(rows), np.nan)
+    for i in range(len(rows)):
+        if rows[i] != NO_ROW:
+            x_m, y_m, z_m = placements[clocks[rows[i]]["placement"]]["position_m"]
+            ranges_m[i] = math.hypot(math.hypot(x_m - source_m[0], y_m - source_m[1]), z_m - source_m[2])
+    return ranges_m
 
 
 @kernel
@@ -35,10 +49,7 @@ def source_level_db(reports: Table, ranges_m: Floats) -> float:
     """Return the median of the reports' levels, each taken back to 1 m, or NaN. It overwrites the ranges."""
     count = 0
     for row in range(len(reports)):
-        range_m = ranges_m[row]
-        level_db = (
-            reports[row]["level_db"] + 20 * math.log10(max(range_m, _NEAREST_M)) + _LOSS_DB_PER_M * range_m
-        )
+        level_db = level_at_source_db(reports[row]["level_db"], ranges_m[row])
         if math.isfinite(level_db):
             place, count = count, count + 1
             while place > 0 and level_db < ranges_m[place - 1]:

@@ -12,7 +12,7 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.jit import brief, compiled
 from soundfix.model.tables import rows_of, widened
-from soundfix.site.feed.places import PLACE, is_apart, is_engine
+from soundfix.site.feed.places import PLACE, SHOT_KIND, is_apart, is_engine
 
 _CELL_M = 200.0  # A bang's search then takes in at most four cells.
 # An incident's spot moves to a newer event whose ellipse is at most this much wider.
@@ -28,6 +28,7 @@ _SPOT = np.dtype(
         ("last_s", "f8"),
         ("next", "i8", 2),  # In each of the two indexes, this spot follows it in its chain.
         ("touched", "?"),
+        ("has_several", "?"),  # It has had more than one event.
     ],
     align=True,
 )
@@ -143,6 +144,8 @@ def _replaces(place: Record, known: Record) -> bool:
     """Return whether a line says better than an earlier one where their incident is."""
     if place["event"] == known["event"]:
         return True
+    if known["kind"] == SHOT_KIND and place["kind"] != SHOT_KIND:
+        return False
     if is_engine(known) and not is_engine(place):
         return False
     if place["is_moving"] or (known["is_moving"] and place["is_run"]):
@@ -161,6 +164,7 @@ def learn(spots: Spots, place: Record) -> None:
     if at == NO_SPOT:
         at, spots.size[0] = spots.size[0], spots.size[0] + 1
         spots.rows[at]["place"], spots.rows[at]["first"], spots.rows[at]["last_s"] = place, place, -np.inf
+        spots.rows[at]["has_several"] = False
         for index in range(2):
             _enter(spots, index, at)
     elif _replaces(place, spots.rows[at]["place"]):
@@ -168,6 +172,7 @@ def learn(spots: Spots, place: Record) -> None:
         spots.rows[at]["place"] = place
         _enter(spots, _BY_CELL, at)
     spot = spots.rows[at]
+    spot["has_several"] |= place["event"] != spot["first"]["event"]
     if place["time_s"] < spot["first"]["time_s"] or place["event"] == spot["first"]["event"]:
         spot["first"] = place
     if is_engine(place):

@@ -2,7 +2,8 @@
 
 A peal needs no map to show. A good share of the arrays on some square kilometres report at once, and soon
 stop, as they do not in rain, birdsong or an engine's noise. Its reports come from the sky, or many of them
-are not called shots, and no bang on the ground explains them.
+are not called shots, and no sound on the ground explains them. Such a sound shows by its line, by a saw's
+labels, by hearers that stand together, or by levels that fall away from one spot.
 See journal/what-else-a-line-may-be.md.
 """
 
@@ -15,6 +16,7 @@ import msgspec
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.locate.fit.kind import level_at_source_db
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.location import Ellipse
@@ -42,22 +44,36 @@ _KEPT_SPANS = 8
 _SPEED_MPS = 340.0
 _ONSET_S = 0.2  # A bang's own report comes within this of its arrival, besides what its ellipse allows.
 _ECHO_S = 0.7  # Most of its echoes follow within this.
+# A shot carries this far, and the forest rings with it for this long, which detectors report as other sounds.
+_SHOT_HEARD_M, _RINGING_S = 2500.0, 4.0
+SOUNDING_S = 15.0
+"""An engine is taken to sound for this long before and after each of its lines."""
+_PATCH_SHARE = (
+    0.8  # Hearers stand together if they are this share of the arrays that are nearest their middle.
+)
+_LEAST_SAWING = 2  # Hardly ever do so many arrays call thunder a saw.
+# From a sound on the ground, levels fall by at least this share of what their distance from the loudest array
+# implies. That array is taken to be this far from it. Thunder is too far off for its levels to fall so.
+_FALLING_SHARE, _TO_LOUDEST_M = 0.7, 120.0
 
-_SIGN = np.dtype([("time_s", "f8"), ("step", "i8"), ("array", "i8"), ("is_skyward", "?")])
+_SIGN = np.dtype([("time_s", "f8"), ("step", "i8"), ("array", "i8"), ("is_skyward", "?"), ("level_db", "f4")])
 
 
-class Bang(NamedTuple):
-    """A located one."""
+class Located(NamedTuple):
+    """A sound that has a position."""
 
     time_s: float
     frame: str | None
     x_m: float
     y_m: float
     semi_major_m: float
+    is_shot: bool
+    is_engine: bool
+    """It is a run or a saw."""
 
 
-Bangs = Callable[[float, float], Iterable[Bang]]
-"""Returns at least those between two times."""
+Sounds = Callable[[float, float], Iterable[Located]]
+"""Returns at least those that may have sounded between two times."""
 
 
 class PastPeal(msgspec.Struct, frozen=True, array_like=True):
@@ -82,6 +98,8 @@ class Storms:
         self._unread = list[Table]()
         self._signs: dict[int, Table] = {}
         """By step."""
+        self._sawing: dict[int, set[int]] = {}
+        """By step: the arrays that reported a saw."""
         self._hearers: dict[int, Ints] = {}
         """By step, as far as counted: (2, cells), the arrays with a skyward sign, and with any."""
         self._since_step = self._step = 0.0
@@ -115,13 +133,17 @@ class Storms:
         """Take some `REPORT` rows."""
         self._unread.append(reports)
 
-    def advance(self, now_s: float, epoch: Epoch, bangs: Bangs) -> list[Peal]:
+    def advance(self, now_s: float, epoch: Epoch, sounds: Sounds) -> list[Peal]:
         """Return the peals that have newly ended."""
         if (step := now_s // _STEP_S) == self._step:
             return []
         unread, self._unread, self._step = self._unread, [], step
         if unread:
-            signs = _signs_of(joined(*unread), epoch)
+            signs = _signs_of(reports := joined(*unread), epoch)
+            saws = reports.compress(reports["kind"] == CHAINSAW_KIND)
+            steps = _times_s(saws, epoch) // _STEP_S
+            for each in np.unique(steps[steps <= step + 1]).tolist():
+                self._sawing.setdefault(int(each), set()).update(saws["array"][steps == each].tolist())
             signs = signs.compress((signs["step"] >= self._since_step) & (signs["step"] <= step + 1))
             for each in np.unique(signs["step"]).tolist():
                 self._signs[each] = joined(
@@ -129,7 +151,7 @@ class Storms:
                 )
                 self._hearers.pop(each, None)
         self._forget()
-        found = self._find(epoch, bangs) if sum(map(len, self._signs.values())) >= _LEAST_HEARERS else []
+        found = self._find(epoch, sounds) if sum(map(len, self._signs.values())) >= _LEAST_HEARERS else []
         self._note_going_on(now_s)
         self._since_step = max(self._since_step, step - 2 * _FLANK_STEPS - 1)
         return found
@@ -164,6 +186,7 @@ class Storms:
 
     def _forget(self) -> None:
         self._signs = {step: signs for step, signs in self._signs.items() if step >= self._since_step}
+        self._sawing = {step: arrays for step, arrays in self._sawing.items() if step >= self._since_step}
         self._hearers = {step: counts for step, counts in self._hearers.items() if step in self._signs}
 
     def _count_hearers(self, epoch: Epoch) -> None:
@@ -179,7 +202,7 @@ class Storms:
                 [np.bincount(cells, np.bincount(each, minlength=len(cells)) > 0) for each in arrays], np.int64
             )
 
-    def _find(self, epoch: Epoch, bangs: Bangs) -> list[Peal]:
+    def _find(self, epoch: Epoch, sounds: Sounds) -> list[Peal]:
         self._count_hearers(epoch)
         first = int(max(self._since_step, min(self._signs) - _FLANK_STEPS))
         stop = int(min(self._step, max(self._signs) + 2))
@@ -192,36 +215,71 @@ class Storms:
                 arrays = np.flatnonzero(self._cells == cell)
                 if (peal := Peal((first + row) * _STEP_S, int(arrays[0]), is_from_sky)) in self._arrays:
                     continue
-                if is_from_sky or self._is_unexplained(first + row, arrays, epoch, bangs):
+                if is_from_sky or self._is_unexplained(first + row, arrays, epoch, sounds):
                     self._add(peal, arrays)
                     found.append(peal)
         return found
 
-    def _is_unexplained(self, step: int, arrays: Ints, epoch: Epoch, bangs: Bangs) -> bool:
-        """Return whether a cell has signs enough for a peal, besides those of located bangs."""
+    def _is_unexplained(self, step: int, arrays: Ints, epoch: Epoch, sounds: Sounds) -> bool:
+        """Return whether a cell has signs enough for a peal, besides those of sounds on the ground."""
         signs = self._signs[step].compress(np.isin(self._signs[step]["array"], arrays))
-        near = bangs((step - 1) * _STEP_S, (step + 1) * _STEP_S)
+        near = sounds((step - 1) * _STEP_S - _RINGING_S, (step + 1) * _STEP_S)
         explained = list(islice(_explained(signs, near, epoch), _MOST_BANGS + 1))
-        left = np.delete(signs["array"], list(chain(*explained)))
-        return len(explained) <= _MOST_BANGS and bool(len(np.unique(left)) >= _least_hearers(len(arrays)))
+        left = np.delete(signs, list(chain(*explained)))
+        if len(explained) > _MOST_BANGS or len(np.unique(left["array"])) < _least_hearers(len(arrays)):
+            return False
+        sawing = set[int]().union(*(self._sawing.get(each, ()) for each in range(step - 1, step + 2)))
+        is_saw = len(sawing.intersection(left["array"].tolist())) >= _LEAST_SAWING
+        return not (is_saw or _is_one_patch(left["array"], arrays, epoch) or _falls_away(left, epoch))
 
 
-def bangs_of(proposals: list[Proposal], solved: Epoch) -> list[Bang]:
-    """Return the located bangs among some proposals."""
+def located_of(proposals: list[Proposal], solved: Epoch) -> list[Located]:
+    """Return those of some proposals that have a position."""
     return [
-        Bang(each.time_s, solved.region_frames[each.region].name, fix.x_m, fix.y_m, ellipse.semi_major_m)
+        Located(
+            each.time_s,
+            solved.region_frames[each.region].name,
+            fix.x_m,
+            fix.y_m,
+            Ellipse.from_covariance(*fix.covariance_m2).semi_major_m,
+            is_shot=each.kind == GUNSHOT_KIND,
+            is_engine=each.sort != Sort.BANG or each.kind == CHAINSAW_KIND,
+        )
         for each in proposals
-        if (fix := each.fix) and each.sort == Sort.BANG
-        if (ellipse := Ellipse.from_covariance(*fix.covariance_m2))
+        if (fix := each.fix)
     ]
+
+
+def _is_one_patch(hearers: Ints, arrays: Ints, epoch: Epoch) -> bool:
+    """Return whether a cell's hearers stand together, with most of its arrays silent around them."""
+    is_own = np.isin(epoch.placed, arrays)
+    ground_m, has_heard = epoch.placed_ground_m[is_own], np.isin(epoch.placed[is_own], hearers)
+    if not 0 < (count := int(has_heard.sum())) <= len(has_heard) / 2:
+        return False
+    nearest = np.linalg.norm(ground_m - ground_m[has_heard].mean(axis=0), axis=1).argsort()[:count]
+    return bool(has_heard[nearest].mean() >= _PATCH_SHARE)
+
+
+def _falls_away(signs: Table, epoch: Epoch) -> bool:
+    """Return whether some signs' levels fall with the distance from the loudest array, as from a point."""
+    signs = signs.compress(np.isfinite(signs["level_db"]) & np.isin(signs["array"], epoch.placed))
+    signs = signs[np.argsort(-signs["level_db"])]
+    signs = signs[np.sort(np.unique(signs["array"], return_index=True)[1])]
+    if len(signs) < _LEAST_HEARERS:
+        return False
+    ground_m = epoch.placed_ground_m[np.searchsorted(epoch.placed, signs["array"])]
+    # The loudest is left out of the fit, since it is the loudest partly by chance.
+    ranges_m = np.hypot(np.linalg.norm(ground_m[1:] - ground_m[0], axis=1), _TO_LOUDEST_M)
+    covariance = np.cov([level_at_source_db(0.0, range_m) for range_m in ranges_m], signs["level_db"][1:])
+    return bool(-covariance[0, 1] > _FALLING_SHARE * covariance[0, 0])
 
 
 def _least_hearers(num_arrays: Ints | int) -> Floats:
     return np.asarray(np.maximum(_LEAST_SHARE * num_arrays, _LEAST_HEARERS))
 
 
-def _explained(signs: Table, bangs: Iterable[Bang], epoch: Epoch) -> Iterator[Ints]:
-    """Yield, for each bang among the arrays, any signs that came with it or its echoes. A rumble is longer.
+def _explained(signs: Table, sounds: Iterable[Located], epoch: Epoch) -> Iterator[Ints]:
+    """Yield, for each sound among the arrays, any signs that came with it or its echoes. A rumble is longer.
 
     Its nearest hearers may be in another cell or step, or have called it a shot.
     """
@@ -230,18 +288,20 @@ def _explained(signs: Table, bangs: Iterable[Bang], epoch: Epoch) -> Iterator[In
     own = epoch.calibration.arrays["placement"][signs["array"][rows]]
     frames = np.array([frame.name for frame in epoch.region_frames])[placements["region"]]
     places_m = placements["position_m"][:, :2] @ [1, 1j]
-    for bang in (each for each in bangs if each.semi_major_m < _AMONG_M):
-        range_m = np.abs(places_m[own] - (at_m := complex(bang.x_m, bang.y_m)))
-        late_s = signs["time_s"][rows] - bang.time_s - range_m / _SPEED_MPS
-        slack_s = _ONSET_S + bang.semi_major_m / _SPEED_MPS
+    for sound in (each for each in sounds if each.semi_major_m < _AMONG_M):
+        range_m = np.abs(places_m[own] - (at_m := complex(sound.x_m, sound.y_m)))
+        late_s = signs["time_s"][rows] - sound.time_s - range_m / _SPEED_MPS
+        slack_s = _ONSET_S + sound.semi_major_m / _SPEED_MPS
+        slack_s += SOUNDING_S * sound.is_engine
+        heard_m, echoes_s = (_SHOT_HEARD_M, _RINGING_S) if sound.is_shot else (_HEARD_M, _ECHO_S)
         fits = (
-            (frames[own] == bang.frame)
-            & (range_m < _HEARD_M)
+            (frames[own] == sound.frame)
+            & (range_m < heard_m)
             & (-slack_s < late_s)
-            & (late_s < slack_s + _ECHO_S)
+            & (late_s < slack_s + echoes_s)
         )
-        among_m = EARSHOT_M if bang.semi_major_m < _SHARP_M else _AMONG_M
-        if fits.any() and np.abs(places_m[frames == bang.frame] - at_m).min() < among_m:
+        among_m = EARSHOT_M if sound.semi_major_m < _SHARP_M else _AMONG_M
+        if fits.any() and np.abs(places_m[frames == sound.frame] - at_m).min() < among_m:
             yield rows[fits]
 
 
@@ -250,10 +310,14 @@ def _signs_of(reports: Table, epoch: Epoch) -> Table:
     kinds, is_skyward = reports["kind"], reports["doa"][:, 2] > _SKYWARD_SINE
     is_sign = (kinds != HEARTBEAT_KIND) & (kinds != CHAINSAW_KIND) & (is_skyward | (kinds != GUNSHOT_KIND))
     reports, signs = reports.compress(is_sign), np.zeros(np.count_nonzero(is_sign), _SIGN)
-    time_s = np.fmin(epoch.clock_index.read(reports)[1], reports["received_s"] - reports["age_s"])
+    time_s, signs["level_db"] = _times_s(reports, epoch), reports["level_db"]
     signs["step"], signs["array"] = time_s // _STEP_S, reports["array"]
     signs["time_s"], signs["is_skyward"] = time_s, is_skyward[is_sign]
     return signs
+
+
+def _times_s(reports: Table, epoch: Epoch) -> Floats:
+    return np.asarray(np.fmin(epoch.clock_index.read(reports)[1], reports["received_s"] - reports["age_s"]))
 
 
 def _cells_of(epoch: Epoch, num_arrays: int) -> Ints:

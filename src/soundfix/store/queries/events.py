@@ -103,13 +103,17 @@ def read_incidents(archive: Archive, incidents: Collection[int]) -> dict[int, St
 
 
 def read_incidents_of_kinds(
-    archive: Archive, names: list[str], kinds: Collection[str]
+    archive: Archive, names: list[str], kinds: Collection[str], told: Collection[str]
 ) -> tuple[int, list[Incident]]:
-    """Return the feed's end plus the epoch, and the incidents. Only events of `kinds` keep one located."""
+    """Return the feed's end plus the epoch, and the incidents, as `HistoryApi.incidents_of_kinds` says."""
     state, numbers, incidents = archive.shared_state(), list(map(number_of, names)), list[Incident]()
     stored = _incidents_of(archive, numbers, rows := rows_of_incidents(archive, numbers))
     live = (last := newest(rows)).compress(~last["retracted"])
-    is_wanted = np.isin(live["kind"], list(map(kind_code, kinds)))
+    codes = list(map(kind_code, kinds))
+    was_wanted = np.isin(live["event"], rows["event"][np.isin(rows["kind"], codes)])
+    is_wanted = np.isin(live["kind"], codes) | (
+        was_wanted & np.isin(live["incident"], [*map(number_of, told)])
+    )
     unwanted = set(live["incident"].tolist()).difference(live["incident"][is_wanted].tolist())
     for name, number in zip(names, numbers, strict=True):
         incident = stored.get(number) or Incident(

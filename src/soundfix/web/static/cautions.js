@@ -1,7 +1,7 @@
 // The warnings that a position carries wherever it is shown. A test holds this list to `model/cautions.py`.
 
 export const CAUTIONS = [
-  { fields: ["may_be"], value: "thunder", brief: "may be thunder", fact: ["Kind", "It was heard in a storm, so it may be thunder"] },
+  { fields: ["may_be"], value: "thunder", brief: "may be thunder", fact: ["Kind", "Sounds like thunder were heard around that time, so it may be thunder"] },
   {
     fields: ["may_be"],
     value: "engine",

@@ -1,0 +1,49 @@
+"""Gives each bang's line its kind by the rule in `locate/fit/kind.py`, whichever solver proposed it."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from soundfix.locate.fit.kind import kind_of_bang
+from soundfix.locate.proposal import Proposal, Sort
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.jit import brief
+from soundfix.model.location import Location
+from soundfix.model.report import GUNSHOT_KIND, OTHER_KIND
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.places import SHOT
+from soundfix.site.feed.plausibility import ranges_to_m
+from soundfix.site.storage.labels import Labels
+
+
+def with_site_kind(proposal: Proposal, old: Location | None, solved: Epoch, labels: Labels) -> Proposal:
+    """Return a proposal with the kind that its line gets, as a revision of `old` if there is one."""
+    fix, commonest = proposal.fix, proposal.kind
+    if not fix or proposal.sort != Sort.BANG or not (commonest == OTHER_KIND or proposal.is_joint):
+        return proposal
+    reports, found = labels.reports(proposal.report_ids), solved.calibration
+    if proposal.is_joint:
+        # The estimator's kind only chose its model of the sound, and leans toward a shot.
+        votes = np.bincount(reports["kind"], minlength=commonest + 1)
+        commonest = commonest if votes[commonest] == votes.max() else int(votes.argmax())
+    was_shot, rows = old is not None and old.kind == SHOT, solved.clock_index.read(reports)[0]
+    source_m = fix.x_m, fix.y_m, fix.z_m
+    kind = _kind(commonest, was_shot, reports, source_m, rows, found.clocks, found.placements)
+    return proposal if kind == proposal.kind else replace(proposal, kind=kind)
+
+
+def proves_shot(proposal: Proposal, old: Location, solved: Epoch, labels: Labels) -> bool:
+    """Return whether a second opinion shows that an event of another kind is a gunshot."""
+    return old.kind != SHOT and with_site_kind(proposal, old, solved, labels).kind == GUNSHOT_KIND
+
+
+@brief
+def _kind(
+    commonest: int,
+    was_shot: bool,
+    reports: Table,
+    source_m: tuple[float, float, float],
+    clock_rows: Ints,
+    clocks: Table,
+    placements: Table,
+) -> int:
+    return kind_of_bang(commonest, was_shot, reports, ranges_to_m(source_m, clock_rows, clocks, placements))

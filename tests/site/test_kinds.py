@@ -1,0 +1,124 @@
+"""The site decides a bang's kind from its labels, levels and bearings, and a change ends no incident."""
+
+import numpy as np
+import pytest
+
+from soundfix.model.report import OTHER_KIND
+from soundfix.site.feed.incidents import summarise
+from tests.support.locate.coincidences import QUIET
+from tests.support.locate.forest import hear
+from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
+from tests.support.site.stage import GROVE, Stage, heartbeats, held_until
+
+SPOT_M = (120.0, -350.0)
+
+
+def bang(source_db, shots=slice(0), time_s=60.0, count=30, spot_m=SPOT_M):
+    """The reports of a bang, nearest first. Only the arrays in the slice `shots` call it a gunshot."""
+    reports = hear(GROVE, *spot_m, time_s, count)
+    ranges_m = np.linalg.norm(GROVE.placements["position_m"][reports["array"]] - (*spot_m, 0), axis=1)
+    reports["level_db"] = source_db - 20 * np.log10(ranges_m) - 0.01 * ranges_m
+    reports["kind"] = OTHER_KIND
+    reports["kind"][shots] = GUNSHOT
+    return reports
+
+
+def lines_of(*reports, calibration=GROVE, until_s=120):
+    stage = Stage(heartbeats(np.arange(0.0, until_s, 30.0)), *reports, calibration=calibration)
+    stage.until(until_s, step_s=0.25)
+    return [each.location for each in stage.feed], stage.standing()
+
+
+@pytest.mark.parametrize("calibration", [GROVE, QUIET], ids=["busy", "quiet"])
+@pytest.mark.parametrize(
+    ("source_db", "shots", "kind"),
+    [
+        (135, slice(0), "gunshot"),
+        (118, slice(0, None, 3), "gunshot"),
+        (np.nan, slice(11, None), "gunshot"),
+        (100, slice(11, None), "gunshot"),
+        (118, slice(5, 7), "other"),
+        (104, slice(1, None, 3), "other"),
+        (np.nan, slice(4, None, 5), "other"),
+        (100, slice(4), "other"),
+    ],
+)
+def test_the_louder_a_bang_is_the_fewer_arrays_need_call_it_a_gunshot(source_db, shots, kind, calibration):
+    lines, (last,) = lines_of(bang(source_db, shots), calibration=calibration)
+    assert last.kind == kind
+    assert len({line.incident for line in lines}) == 1
+    assert source_db != 135 or last.confidence > 0.5
+
+
+def test_a_loud_bang_in_a_backlog_is_a_gunshot_too():
+    _, (last,) = lines_of(held_until(bang(135), 100), until_s=160)
+    assert last.kind == "gunshot"
+
+
+def test_a_loud_shot_stays_one_though_only_its_nearest_arrays_say_so():
+    lines, _ = lines_of(bang(122, slice(4)))
+    assert {line.kind for line in lines} == {"gunshot"}
+
+
+@pytest.mark.parametrize("fault", ["flat levels", "lasting", "near by"])
+def test_a_level_that_is_not_a_point_s_on_the_ground_makes_no_gunshot(fault):
+    reports = bang(140)
+    if fault == "near by":
+        reports = bang(140, count=5, spot_m=GROVE.placements["position_m"][24, :2] + (30, 20))
+    if fault == "flat levels":
+        reports["level_db"] = np.random.default_rng(0).normal(85, 3, len(reports))
+    if fault == "lasting":
+        reports["duration_s"] = 1.5
+    lines, _ = lines_of(reports)
+    assert {line.kind for line in lines} == {"other"}
+
+
+def test_nor_does_a_bang_that_most_arrays_hear_from_above():
+    reports = bang(140)
+    reports["doa"][:, 2] = 0.25
+    reports["doa"] /= np.linalg.norm(reports["doa"], axis=1, keepdims=True)
+    assert "gunshot" not in {line.kind for line in lines_of(reports)[0]}
+
+
+def test_a_label_that_names_something_else_is_never_overruled():
+    reports = bang(140)
+    reports["kind"] = CHAINSAW
+    assert {line.kind for line in lines_of(reports)[0]} == {"chainsaw"}
+
+
+def test_a_volley_s_second_shot_joins_the_first_once_it_proves_a_gunshot():
+    lines, standing = lines_of(bang(np.nan, slice(None)), bang(np.nan, slice(11, None), time_s=70.0))
+    assert "other" in {line.kind for line in lines}
+    assert [(line.kind, line.incident) for line in standing] == [("gunshot", lines[0].incident)] * 2
+
+
+def test_a_shot_leaves_the_incident_of_other_bangs_at_its_spot():
+    _, (knock, shot) = lines_of(bang(np.nan), bang(np.nan, slice(11, None), time_s=70.0))
+    assert (knock.kind, shot.kind) == ("other", "gunshot") and knock.incident != shot.incident
+
+
+def test_an_incident_is_a_gunshot_while_any_of_its_events_is():
+    desk = Desk()
+    desk.run("follow", sound(1, [0, 1, 2]), sound(2, range(10, 13), time_s=105.0, variance_m2=16.0))
+    desk.run("follow", sound(2, range(10, 20), time_s=105.0, variance_m2=9.0, kind=OTHER_KIND))
+    first, _, second = (each.location for each in desk.feed)
+    assert (second.kind, second.incident) == ("other", first.incident)
+    assert summarise([first, second]).kind == "gunshot"
+
+
+@pytest.mark.parametrize(("commonest", "kind"), [(OTHER_KIND, "other"), (GUNSHOT, "gunshot")])
+def test_the_estimator_s_own_kind_counts_for_nothing(commonest, kind):
+    desk = Desk()
+    desk.reports["kind"] = commonest
+    desk.run("offer", sound(1, range(12), kind=OTHER_KIND + GUNSHOT - commonest, is_joint=True))
+    assert desk.last.kind == kind
+
+
+def test_a_second_look_that_proves_a_gunshot_is_a_revision_though_it_is_no_sharper():
+    desk = Desk()
+    desk.reports["kind"] = np.where(np.arange(40) < 11, OTHER_KIND, GUNSHOT)
+    desk.run("offer", sound(1, range(12), kind=OTHER_KIND), sound(2, range(30)))
+    assert [(each.location.revision, each.location.kind) for each in desk.feed] == [
+        (1, "other"),
+        (2, "gunshot"),
+    ]
