@@ -7,6 +7,7 @@ import pytest
 
 from soundfix.cluster.serving.settings_api import MAX_VALUE_BYTES
 from soundfix.connectors.earthranger_edits import Written
+from soundfix.site.feed.incidents import Incident
 from tests.support.connectors.outbox import DAY_S, Run
 
 
@@ -231,3 +232,16 @@ def test_an_opening_that_was_tried_under_ties_that_are_undone_is_followed_by_an_
         run.take_over()
     run.wait(10)
     assert (run.sent[-1].news, run.sent[-1].incident.lat) == ("updated", shot.lat)
+
+
+@pytest.mark.parametrize(("age_s", "news"), [(60, ["retracted"]), (3 * DAY_S, [])])
+def test_a_phone_is_woken_only_for_a_recent_incident_that_a_replaced_history_had(age_s, news):
+    replaced, site = Run(wakes_people=True), Run(wakes_people=True)
+    replaced.now_s = 1.0
+    name = replaced.publish().incident
+    replaced.wait(5)
+    site.outbox.place.restored_s = now_s = replaced.now_s + age_s
+    site.outbox.take_lost(dict(replaced.outbox.records))
+    assert site.outbox.due(now_s, 10) == [name]
+    lost = Incident(incident=name, status="retracted", events=0, published=0.0, cursor="0")
+    assert [alert.news for alert in filter(None, [site.outbox.draft(lost, 1, now_s)])] == news

@@ -114,3 +114,6 @@ def test_the_records_of_a_history_that_comes_after_the_new_log_began_are_taken_o
         give_records()
     assert f"soundfix-{kept.incident}" in site.tak.items
     assert phone.titles.count("RECORD LOST: Gunshot") == 1
+    assert {each["data"]["incident"] for each in site.first.all if each["data"].get("lost")} == {
+        lost.incident
+    }

@@ -22,7 +22,7 @@ from soundfix.cluster.replaced_changes import TheirChanges, take_changes
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
-from soundfix.model.report import MAX_ARRAYS, Report
+from soundfix.model.report import MAX_ARRAYS, MAX_TIME_S, Report
 from soundfix.store.ledger.senders import HELD_PREFIX, Sender
 from soundfix.store.ledger.settings import REVOKED_PREFIX, decode_token, token_keys
 from soundfix.store.queries.export import StoredReport
@@ -119,7 +119,7 @@ def _as_given(report: StoredReport, now_s: float, is_held: bool) -> Report:
     fields = {name: getattr(report, name) for name in Report.__struct_fields__}
     if report.received:
         # Its age keeps the late receipt from being taken for a sign of its array's clock.
-        fields["age_s"] = (report.age_s or 0.0) + max(now_s - report.received, 0.0)
+        fields["age_s"] = min((report.age_s or 0.0) + max(now_s - report.received, 0.0), MAX_TIME_S)
     fields["received"] = report.first_received or report.received or now_s
     return Report(**fields) if is_held else GivenReport(**fields)
 

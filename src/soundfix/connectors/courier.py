@@ -249,7 +249,7 @@ class Courier:
             fetched = await self._shelf.read(outbox.records, [page.number])
             if outbox.unread_pages:
                 outbox.correct_also(fetched)
-            outbox.take_lost(lost_records(page.data, page.gaps), service.now_s())
+            outbox.take_lost(lost_records(page.data, page.gaps))
         if left:
             await self._store(outbox)
             await asyncio.gather(*(service.put_value(name, None) for name, _ in left))

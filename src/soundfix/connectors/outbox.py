@@ -146,15 +146,18 @@ class Outbox:
                 self.records[at.incident] = Told(at.kind, at.published)
                 self._owe(at.incident, now_s, Rank.OPENING)
 
-    def take_lost(self, lost: dict[str, Told], now_s: float) -> None:
-        """Take the records of incidents that only a replaced history had, so that each is taken back."""
-        # That history may have gone on telling the tool after the site had left it.
+    def take_lost(self, lost: dict[str, Told]) -> None:
+        """Take records of incidents that only a replaced history had, and correct them as a restore does."""
+        # They must count as older than the restore, though that history may have gone on after it. A tool
+        # that was added there has a new place here, which has seen no restore.
+        self._place.restored_s = max(self._place.restored_s, 1.0)
         before_s = math.nextafter(self._place.restored_s, 0.0)
         for name, told in lost.items():
             if not (name in self.records and self.records[name].sent):
                 told.opened_s, told.sent_s = min(told.opened_s, before_s), min(told.sent_s, before_s)
                 self.records[name] = told
-                self._owe(name, now_s, Rank.RETRACTION)
+                self.records.touch(name)
+                self.correct_also([name])
 
     def _inherit(self, at: Location) -> None:
         """The upgrade made no record of an incident that was retracted then, or that had not been read."""
