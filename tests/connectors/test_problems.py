@@ -25,6 +25,7 @@ from soundfix.cluster.files.settings import (
     WebhookSettings,
 )
 from soundfix.connectors import dispatch, node_checks, problems
+from soundfix.connectors.alert import Traits, Undelivered
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.node_checks import NodeChecks
 from soundfix.connectors.notices import Notifier
@@ -123,6 +124,24 @@ class Clockwork:
 
 
 WARDEN = WebhookSettings(name="warden", url="", secret_file=Path(), notices=("arrays",))
+
+
+@pytest.mark.parametrize("refused", [True, False])
+def test_a_notice_that_a_tool_never_takes_holds_up_no_other(refused):
+    class Choosy(Clockwork):
+        traits = Traits()
+
+        async def notify(self, notice, *others):
+            if notice.title == "bad":
+                raise Undelivered("it does not take that", refused=refused)
+            await super().notify(notice, *others)
+
+    clockwork = Choosy(replace(WARDEN, notices=("nodes",)))
+    for minute in range(12):
+        signs = [Sign("first", "bad"), *[Sign("second", "A node is down")] * (minute >= 5)]
+        asyncio.run(clockwork.notifier.update(signs))
+        clockwork.time_s += 60
+    assert clockwork.notices == [("A node is down", 1)]
 
 
 def test_a_problem_is_told_once_it_has_lasted_and_again_only_if_it_grows():

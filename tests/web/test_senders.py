@@ -272,3 +272,17 @@ def test_a_withdrawal_that_places_rest_on_waits_for_the_admin_to_keep_or_forget_
 def test_a_new_sites_first_device_token_has_room_for_the_reserve_to_start_cold(node):
     (first,) = (each for each in node.ask("GET", "/v1/tokens").json["tokens"] if each["role"] == "device")
     assert SCENARIOS["reserve"].num_arrays < first["max_unplaced"] < MAX_ARRAYS
+
+
+@pytest.mark.parametrize("limit", [("--expires", "365d"), ("--max-unplaced", "9")])
+def test_only_a_choice_of_arrays_ends_the_warning_about_the_first_device_token(node, limit):
+    def is_warned():
+        return any("any array" in each for each in node.ask("GET", "/v1/problems").json.get("advice", ()))
+
+    tokens = node.ask("GET", "/v1/tokens").json["tokens"]
+    (first,) = [each["id"] for each in tokens if each["label"] == "first device token"]
+    command(node, "token", "limit", first, *limit)
+    assert is_warned()
+    command(node, "token", "limit", first, "--any-array")
+    command(node, "token", "limit", first, *limit)
+    assert not is_warned()

@@ -49,6 +49,15 @@ def test_a_device_s_token_is_warned_of_then_refused_and_can_be_renewed(node, pas
     assert (send(3).json["accepted"], warnings(node)) == (1, [])
 
 
+def test_many_tokens_that_expire_together_are_one_problem(node, pass_days):
+    for number in range(30):
+        issue(node, "device", "90d", arrays=[f"a{number}"])
+    pass_days(77)
+    assert [each.partition(",")[0] for each in warnings(node)] == ["30 tokens are expiring"]
+    pass_days(14)
+    assert [each.partition(",")[0] for each in warnings(node)] == ["30 tokens are expired"]
+
+
 def test_a_viewer_s_feed_ends_when_its_token_expires_and_that_is_no_problem(node, pass_days):
     secret = run(node, "token", "issue", "viewer", "--expires", "12h").stdout.strip()
     feed = node.follow(token=secret)

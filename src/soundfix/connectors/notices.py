@@ -70,11 +70,11 @@ class Notifier:
         for key in {*told, *problems, *self._changed_s}:
             self._compare(key, problems.get(key), told, now_s)
         await self._store()
-        for key, each in list(told.items()):
+        # Those that have failed least go first, since a failure may rest the tool.
+        for key, each in sorted(told.items(), key=lambda item: self._failures_of(item[1]).count):
             tables = self._tables_for(each.notice.topic) or self._tables
             on_duty = [table for table in tables if table.is_on_duty(now_s)]
-            failures = self._failures.get((each.notice.id, each.notice.revision))
-            rest_until_s = max(self._rest_until_s, failures.rest_until_s if failures else 0.0)
+            rest_until_s = max(self._rest_until_s, self._failures_of(each).rest_until_s)
             if on_duty and not each.delivered and now_s >= rest_until_s:
                 await self._send(on_duty[0], each)
             if each.delivered and each.notice.over:
@@ -82,6 +82,9 @@ class Notifier:
         owed = {(each.notice.id, each.notice.revision) for each in told.values() if not each.delivered}
         self._failures = {key: failures for key, failures in self._failures.items() if key in owed}
         await self._store()
+
+    def _failures_of(self, told: _Told) -> Failures:
+        return self._failures.get((told.notice.id, told.notice.revision), Failures(0.0))
 
     def _tables_for(self, topic: str) -> list[Table]:
         return [table for table in self._tables if topic in table.settings.notices]
@@ -143,9 +146,13 @@ class Notifier:
         except (Undelivered, TimeoutError) as error:
             _logger.warning("a notice did not reach %s: %s", table.settings.name, str(error) or TOO_SLOW)
             wait_s = error.wait_s if isinstance(error, Undelivered) else 0.0
-            self._rest_until_s = self._service.now_s() + max(_RETRY_S, wait_s)
+            retry_s = self._service.now_s() + max(_RETRY_S, wait_s)
             failures = self._failures.setdefault((told.notice.id, told.notice.revision), Failures(began_s))
             failures.add(table.tool.traits, began_s, self._service.now_s(), is_refusal(error))
+            failures.rest_until_s = max(failures.rest_until_s, retry_s)
+            # A plain refusal may be of this notice alone.
+            if wait_s or not is_refusal(error):
+                self._rest_until_s = retry_s
         told.note = memo.note
 
     async def _store(self) -> None:

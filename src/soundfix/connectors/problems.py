@@ -79,6 +79,7 @@ _LOSSES: dict[Cause, str] = {
     "acknowledged them",
 }
 _NOUNS = {"regions": "region", "arrays": "array", "devices": "device"}
+_MOST_TOKENS_NAMED = 10  # More make one problem, since each problem rings a phone and is stored.
 _NODE_LASTS_S = 120.0  # longer than a restart
 
 
@@ -148,19 +149,32 @@ async def find_advice(service: Service) -> list[str]:
 def _unlimited_from_s(tokens: Sequence[Token]) -> float:
     """Return from when a token is a problem that may report for any array, though no admin chose that."""
     found = [each for each in tokens if each.label == "first device token" and each.arrays is None]
-    return min((each.issued + _UNLIMITED_S for each in found if not each.limited_s), default=math.inf)
+    return min((each.issued + _UNLIMITED_S for each in found if not each.has_chosen_arrays), default=math.inf)
 
 
 def _of_expiries(tokens: Sequence[Token], now_s: float) -> Iterator[Sign]:
     """A person's token may be meant to lapse. A device's is a problem until it is renewed or revoked."""
+    due: dict[bool, list[tuple[float, Token]]] = {False: [], True: []}
     for token in tokens:
         if token.expires is None or (token.has_expired(now_s) and token.role != "device"):
             continue
         if token.expires - now_s < min(_EXPIRY_NOTICE_S, (token.expires - token.issued) / 4):
-            verb, key = ("expired", "expired") if token.has_expired(now_s) else ("expires", "expiring")
+            due[token.has_expired(now_s)].append((token.expires, token))
+    for has_expired, found in due.items():
+        verb, key = ("expired", "expired") if has_expired else ("expires", "expiring")
+        if len(found) > _MOST_TOKENS_NAMED:
+            yield Sign(
+                f"{key}/many",
+                f"{len(found):,} tokens are {key}, of which the first {verb} at "
+                f"{format_time(min(time_s for time_s, _ in found))}: see `soundfix token list`, and renew "
+                "them with `soundfix token limit` or revoke them",
+                len(found),
+            )
+            continue
+        for time_s, token in found:
             yield Sign(
                 f"{key}/{token.id}",
-                f"The {token.role} token {token.id} {verb} at {format_time(token.expires)}: renew it with "
+                f"The {token.role} token {token.id} {verb} at {format_time(time_s)}: renew it with "
                 "`soundfix token limit`, or revoke it",
             )
 

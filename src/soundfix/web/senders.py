@@ -169,7 +169,8 @@ def _check_limits(role: Role, limits: TokenLimits) -> None:
 
 def _fields(token: Token, unplaced: dict[str, int]) -> dict[str, Any]:
     arrays = None if token.arrays is None else sorted(token.arrays)
-    shown = {name: value for name, value in msgspec.structs.asdict(token).items() if name != "limited_s"}
+    shown = msgspec.structs.asdict(token)
+    del shown["limited_s"], shown["chose_arrays"]
     return shown | {"arrays": arrays, "unplaced": unplaced.get(token.id, 0)}
 
 

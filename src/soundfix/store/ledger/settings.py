@@ -55,13 +55,20 @@ class Token(msgspec.Struct, frozen=True):
     """The only sections whose sounds a viewer is shown. None for the whole site."""
     expires: float | None = None
     """From then on it is refused, but it is kept, so that an admin can renew it."""
+    chose_arrays: bool | None = None
+    """Whether an admin has set `arrays` since it was issued. Formats before 6 did not record that."""
+
+    @property
+    def has_chosen_arrays(self) -> bool:
+        return bool(self.limited_s) if self.chose_arrays is None else self.chose_arrays
 
     def has_expired(self, now_s: float) -> bool:
         return self.expires is not None and now_s >= self.expires
 
     def limited(self, now_s: float, **limits: object) -> "Token":
         """Return it with other `arrays`, `max_unplaced` or `expires`."""
-        return msgspec.structs.replace(self, limited_s=now_s, **limits)
+        chose_arrays = self.has_chosen_arrays or "arrays" in limits
+        return msgspec.structs.replace(self, limited_s=now_s, chose_arrays=chose_arrays, **limits)
 
     @property
     def sender(self) -> Sender:
