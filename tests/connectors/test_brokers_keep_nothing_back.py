@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import dataclasses
+from unittest.mock import AsyncMock
 
 import msgspec
 import paho.mqtt.publish
 import pytest
 from msgspec.structs import replace
 
-from soundfix.connectors import mqtt, mqtt_sessions, node_checks
+from soundfix.connectors import mqtt, mqtt_breaks, mqtt_sessions, node_checks
 from soundfix.connectors.mqtt import Place
 from tests.support.connectors.shared_brokers import seqs_of
 from tests.support.connectors.uplinks import EUI, TOPIC, broker, chirpstack, frame, metric, until_connected
@@ -132,3 +134,47 @@ def test_a_session_at_another_address_is_named_and_left_alone(broker, tmp_path):
     with subscribed(broker, tmp_path) as node:
         wait_for(lambda: b"for soundfix-old-name-n1" in node.ask("GET", "/v1/device-faults").body)
         assert seqs_of(node) == []
+
+
+def see_others(node, monkeypatch, broker, states):
+    """Have a node see the others of five as `ready`, `silent` or `off the broker`."""
+    (own,) = node.service.health()
+    others = [
+        dataclasses.replace(own, name=name, alive=state != "silent", ready=state != "silent", silent_s=99.0)
+        for name, state in states.items()
+    ]
+    monkeypatch.setattr(node.service, "health", lambda: [own, *others])
+    for name, state in states.items():
+        group = Place(int(name[1]) - 1, 5, 3).group(broker.settings("chirpstack"))
+        values = {mqtt_breaks._PREFIX: {"chirpstack": mqtt_breaks._Shared(group)}}
+        if state == "off the broker":
+            values[node_checks.PREFIX] = node_checks.Findings(0.0, problems={"broker/chirpstack": ""})
+        for prefix, value in values.items():
+            sharing = node.service.share_value(prefix + name, msgspec.msgpack.encode(value))
+            asyncio.run_coroutine_threadsafe(sharing, node._loop).result()
+
+
+def test_a_dead_node_s_uplinks_are_collected_though_the_first_node_has_lost_the_broker(
+    broker, tmp_path, monkeypatch
+):
+    with subscribed(broker, tmp_path / "dead", "n4", Place(3, 5, 3)):
+        pass
+    publish(broker, range(10))
+    with subscribed(broker, tmp_path / "second", "n2", Place(1, 5, 3)) as node:
+        see_others(node, monkeypatch, broker, {"n1": "off the broker", "n4": "silent"})
+        wait_for(lambda: seqs_of(node) == [*range(10)])
+
+
+def test_a_ready_node_takes_every_uplink_while_each_group_has_a_node_that_is_cut_off(
+    broker, tmp_path, monkeypatch
+):
+    # A node that lives takes its session back.
+    monkeypatch.setattr(mqtt.Subscription, "wind_up", AsyncMock(return_value=False))
+    with (
+        subscribed(broker, tmp_path / "cut off", "n5", Place(4, 5, 3)),
+        subscribed(broker, tmp_path / "first", "n1", Place(0, 5, 3)) as node,
+    ):
+        see_others(node, monkeypatch, broker, {"n2": "ready", "n3": "ready", "n4": "silent", "n5": "silent"})
+        wait_for(lambda: len(node.radios._subscriptions[0]._connection.working) == 2)
+        publish(broker, range(20))
+        wait_for(lambda: seqs_of(node) == [*range(20)])

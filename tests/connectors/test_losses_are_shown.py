@@ -217,3 +217,21 @@ def test_a_node_that_lost_its_disk_has_not_covered_another_s_full_queue(was_empt
         breaks.subscribed(object())
         asyncio.run(share_breaks(service, {"forest": breaks}))
     assert len(list(recent_losses(service))) == (was_emptied and num_kept == 1000)
+
+
+@pytest.mark.parametrize(("full", "is_loss"), [(("n1", "n2"), True), (("n1", "n3"), False)])
+def test_one_full_queue_in_each_group_loses_uplinks(full, is_loss):
+    values, now_s = {}, time.monotonic()
+
+    async def share_value(key, value):
+        values[key] = value
+
+    nodes = [SimpleNamespace(name=f"n{n}", alive=True) for n in range(1, 6)]
+    service = SimpleNamespace(
+        now_s=time.time, known_values=lambda _: values, share_value=share_value, health=lambda: nodes
+    )
+    for number, node in enumerate(nodes):
+        service.name, breaks = node.name, Breaks(number % 2)
+        breaks.unshared_gaps = [(now_s - 50, now_s - 10, "overflowed")] * (node.name in full)
+        asyncio.run(share_breaks(service, {"forest": breaks}))
+    assert [cause for *_, cause in recent_losses(service)] == ["overflowed"] * is_loss

@@ -153,6 +153,8 @@ class Subscription:
         self._connection = _Connection(settings, node, place, self._batches.put_nowait, connected)
         self.session, self.is_lasting = self._connection.session, self._connection.is_lasting
         self.leave, self.breaks = self._connection.leave, self._connection.breaks
+        self.take_all = self._connection.ask_for_spare
+        """For some seconds, take every uplink, and not only this node's share."""
         self._topics = pattern_of(self.session.topic)
         self.beside: Sequence[Subscription] = ()
         """All the node's subscriptions to this broker."""

@@ -38,6 +38,10 @@ class _Shared(msgspec.Struct, frozen=True):
     """In these the node was not subscribed, and the broker kept nothing for it if that cause holds."""
     can_have_qos_1: bool = False
 
+    def way(self, node: str) -> int | str:
+        """Return the way in to which the node belongs. The broker gives each uplink once to each way."""
+        return node if self.group is None else self.group
+
 
 class Breaks:
     """The spans in which one node had no subscription to one broker. Its times are the monotonic clock's."""
@@ -156,6 +160,14 @@ def needless_qos_0(service: Service) -> list[str]:
     return sorted({name for name, each in own if each.has_qos_0 and each.can_have_qos_1})
 
 
+def lacks_whole_way(service: Service, broker: str, working: Collection[str]) -> bool:
+    """Return whether some of a broker's uplinks can go only to nodes that are not among the `working`."""
+    shared = _read(service)
+    nodes = [(node.name, own) for node in service.health() if (own := shared.get(node.name, {}).get(broker))]
+    broken = {own.way(name) for name, own in nodes if name not in working}
+    return bool(broken) and broken == {own.way(name) for name, own in nodes}
+
+
 def recent_losses(service: Service) -> Iterator[tuple[str, float, Cause]]:
     """Yield each broker from which uplinks lately had no way in, with the last such time and its cause."""
     shared, now_s = _read(service), service.now_s()
@@ -164,10 +176,13 @@ def recent_losses(service: Service) -> Iterator[tuple[str, float, Cause]]:
         has_qos_0 = any(own.has_qos_0 for _, own in nodes)
         groups: dict[int | str, list[_Span]] = {}
         gaps_s: list[list[_Span]] = []
+        full_queues: dict[int | str, list[_Span]] = {}
         causes: dict[float, Cause] = {}
         for node, own in nodes:
-            spans_s = groups.setdefault(node.name if own.group is None else own.group, [])
+            spans_s = groups.setdefault(own.way(node.name), [])
             spans_s += own.spans_s
+            overflows_s = [gap[:2] for gap in own.gaps_s if gap[2] == "overflowed"]
+            full_queues.setdefault(own.way(node.name), []).extend(overflows_s)
             unkept = [gap for gap in own.gaps_s if has_qos_0 or gap[2] != "qos_0"]
             causes |= {start_s: cause for start_s, _, cause in unkept if not has_qos_0}
             # A node that is down cannot show that it covered the others' gaps, so it is left out of those.
@@ -176,7 +191,8 @@ def recent_losses(service: Service) -> Iterator[tuple[str, float, Cause]]:
             else:
                 down_s = now_s - node.silent_s
                 spans_s.append((down_s, math.inf if own.group is None else down_s + _COVERED_S))
-        ways = [gaps_s, groups.values()] if has_qos_0 else [gaps_s]
+        # In a group, an uplink goes to one node. So one full queue in each group is enough to lose some.
+        ways = [gaps_s, (groups if has_qos_0 else full_queues).values()]
         if found := [start_s for way in ways for start_s in _common_starts(way, now_s - _SHOWN_S)]:
             yield broker, max(found), causes.get(max(found), "qos_0")
 

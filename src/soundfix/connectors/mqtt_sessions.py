@@ -1,22 +1,27 @@
 """Empties and ends the sessions that brokers keep for nodes which are gone.
 
 A broker deals uplinks to a lasting session whether or not anybody is connected to it, and MQTT can list
-neither sessions nor subscriptions. So each node records its own in the log. The leader winds up those of an
-absent node, and each node those that it had under a broker's former `name`.
+neither sessions nor subscriptions. So each node records its own in the log. The first ready node that reaches
+the broker winds up those of an absent node, and each node those that it had under a broker's former `name`.
+
+A node that is only cut off from the site takes its session back, and keeps its share. So while every group
+has a node that cannot store its share, that first node also takes all the uplinks.
 """
 
 import asyncio
 import contextlib
 import time
 from collections.abc import Sequence
+from typing import NoReturn
 
 import msgspec
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
+from soundfix.cluster.tasks import running
 from soundfix.connectors import node_checks
 from soundfix.connectors.mqtt import Session, Subscription
-from soundfix.connectors.mqtt_breaks import note_stops, share_breaks
+from soundfix.connectors.mqtt_breaks import lacks_whole_way, note_stops, share_breaks
 
 _PREFIX = "mqtt-sessions/"
 _LOOK_EVERY_S = 1.0
@@ -31,6 +36,7 @@ class Sessions:
     def __init__(self, service: Service, node: str, subscriptions: Sequence[Subscription]) -> None:
         self._service, self._node = service, node
         self._subscriptions = [each for each in subscriptions if each.is_lasting]
+        self._all = subscriptions
         self._breaks = {each.session.name: each.breaks for each in subscriptions}
         note_stops(service, self._breaks)
         self._due_s: dict[tuple[str, str], float] = {}
@@ -38,7 +44,28 @@ class Sessions:
 
     async def run(self) -> None:
         """Work until cancelled, if there is any broker."""
-        while self._breaks:
+        if self._breaks:
+            async with running(self._keep_covering()):
+                await self._keep_tending()
+
+    async def _keep_covering(self) -> NoReturn:
+        """This has a task of its own, since winding up a session takes seconds."""
+        while True:
+            for each in self._all if self._service.ready else ():
+                working, broker = self._working(each), each.session.name
+                if working[:1] == [self._service.name] and lacks_whole_way(self._service, broker, working):
+                    each.take_all()
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    def _working(self, subscription: Subscription) -> list[str]:
+        """Return in order the nodes that can store what a broker brings them."""
+        ready = {node.name for node in self._service.health() if node.ready}
+        working = ready - node_checks.nodes_without(self._service, subscription.session.name)
+        own = {self._service.name}
+        return sorted(working | own if subscription.is_working else working - own)
+
+    async def _keep_tending(self) -> NoReturn:
+        while True:
             with contextlib.suppress(Unavailable):
                 if self._service.ready:
                     await share_breaks(self._service, self._breaks)
@@ -69,9 +96,6 @@ class Sessions:
     async def _tend_others(self) -> None:
         service = self._service
         listed = {node.name: node for node in service.health()}
-        # One node is enough. A second would take the session from the first.
-        if any(node.ready and name < service.name for name, node in listed.items()):
-            return
         # Release 0.6.0 recorded no sessions, but each of its nodes recorded its checks.
         prefixes = (_PREFIX, node_checks.PREFIX)
         known = {key.removeprefix(prefix) for prefix in prefixes for key in service.known_values(prefix)}
@@ -81,8 +105,11 @@ class Sessions:
                 continue
             for session in self._recorded(name) or [each.session for each in self._subscriptions]:
                 heir = self._heir_of(session)
+                # One node is enough. A second would take the session from the first.
+                if not heir or self._working(heir)[:1] != [service.name]:
+                    continue
                 # A node that may return keeps a session that takes nothing from the others.
-                if heir and (not node or (session.is_shared and session.topic == heir.session.topic)):
+                if not node or (session.is_shared and session.topic == heir.session.topic):
                     await self._wind_up(heir, name, session)
 
     def _heir_of(self, session: Session) -> Subscription | None:

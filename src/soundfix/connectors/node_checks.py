@@ -127,6 +127,11 @@ def unheard_brokers(service: Service) -> list[str]:
     return sorted(key.removeprefix(_BROKER) for key in common if key.startswith(_BROKER))
 
 
+def nodes_without(service: Service, broker: str) -> set[str]:
+    """Return those that were not connected to a broker when they last checked."""
+    return {name for name, each in findings_of(service).items() if _BROKER + broker in each.problems}
+
+
 def _fault_of(certificate: Path, is_bundle: bool) -> str | None:
     try:
         start_s, end_s = lifetime_s(certificate, is_bundle)
