@@ -76,6 +76,11 @@ from soundfix.store.ledger.settings import Token
 @click.option(
     "--trust-clock", is_flag=True, help="Go on though the history is over an hour ahead of the clock."
 )
+@click.option(
+    "--keys",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="A copy of the old site's folder `keys`, which opens a stored backup's secrets.",
+)
 @bucket_options
 def restore(
     file: Path | str,
@@ -86,6 +91,7 @@ def restore(
     replace: bool,
     keep_tokens: bool,
     trust_clock: bool,
+    keys: Path | None,
     credentials: Path | None,
     endpoint: str | None,
     region: str | None,
@@ -123,7 +129,9 @@ def restore(
         address, file = fetch_backup(place, key, fetched := restoring.fetching_folder(site_dir, name))
         click.echo(f"Fetched {address}. It stays in {fetched} until it is restored.")
     try:
-        restored = restoring.restore(file, site_dir, purpose, later, name, replace, keep_tokens, trust_clock)
+        restored = restoring.restore(
+            file, site_dir, purpose, later, name, replace, keep_tokens, trust_clock, keys
+        )
     except restoring.ChangesUnknown as error:
         raise InputError(
             f"no archive on this machine shows what admins took away after {error}, so nothing was changed. "
@@ -151,6 +159,13 @@ def restore(
         click.echo(
             f"A later withdrawal may have covered {count} of the uplinks that the backup holds, so they will "
             f"be stored as WITHDRAWN, under the token {token}. If they are true, cancel that withdrawal.\n"
+        )
+    if restored.lacking_secrets:
+        listed = "".join(f"\n  {each}" for each in restored.lacking_secrets)
+        click.echo(
+            f"No key here opens the backup's secrets, so these DO NOT COME from it:{listed}\n"
+            "To have them, run this again with --replace, and --keys with a copy of the old site's folder "
+            "`keys`. A site that finds no evidence key on its disks makes a new one.\n"
         )
     _tell_of_settings(site_dir, restored, trial)
     _tell_of_retention(restored)

@@ -17,6 +17,7 @@ from typing import Literal
 
 import msgspec
 
+from soundfix.cluster.backup.encryption import decrypt_secrets
 from soundfix.cluster.backup.held_uplinks import find_doubted, hold_again, with_uplinks
 from soundfix.cluster.backup.later_changes import LaterChanges
 from soundfix.cluster.backup.restore_settings import (
@@ -57,6 +58,7 @@ from soundfix.cluster.files.origin import (
 from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
 from soundfix.cluster.quorum.channel import Peers
+from soundfix.evidence.keys import EVIDENCE_KEY
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.store.archive.checks import check_archive
@@ -107,6 +109,8 @@ class Restored:
     doubted_uplinks: Mapping[str, int]
     """How many of the backup's uplinks will be stored as withdrawn, by the token of that withdrawal."""
     is_from_trial: bool
+    lacking_secrets: list[str]
+    """Those that the backup has encrypted, and that no key here has opened."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,7 +140,10 @@ class _StoppedSite:
         later: LaterChanges,
     ) -> Iterator[State]:
         """Yield the state of a checked archive, which becomes the site's history if the block succeeds."""
-        kept = [setting for key, setting in settings.items() if setting != source.settings.get(key)]
+        # The source's file may have its evidence key only encrypted.
+        kept = [
+            each for key, each in settings.items() if each != source.settings.get(key) or key == EVIDENCE_KEY
+        ]
         others = [(each.state, each.counted_s()) for each in (*self.present, *self.set_aside)]
         if later.restored_cursor is not None:
             others.append((restored_to(source.state, later.restored_cursor), source.counted_s()))
@@ -188,10 +195,12 @@ def restore(
     replace: bool = False,
     keep_tokens: bool = False,
     trust_clock: bool = False,
+    keys: Path | None = None,
 ) -> Restored:
     """Make a backup the start of a stopped site's history. Whatever it replaces is set aside, not deleted.
 
-    `keep_tokens` brings back every viewer and admin that is not known to be revoked.
+    `keep_tokens` brings back every viewer and admin that is not known to be revoked. `keys` is a folder
+    that must open the backup's secrets. Without it, the site's own keys are tried.
     """
     settings = settings_in(site_dir)
     target = _replica_here(settings, name).dir if settings else site_dir / FIRST_NODE
@@ -205,6 +214,13 @@ def restore(
         carried, source = read_enclosure(backup, Carried), read_history(backup)
     except UNREADABLE as error:
         raise InputError(f"{backup} is not a sound backup: {error}") from error
+    lacking_secrets: list[str] = []
+    if carried:
+        own_keys = settings.keys if settings else site_dir / "keys"
+        carried, evidence_key, lacking_secrets = decrypt_secrets(carried, keys or own_keys)
+        if keys and lacking_secrets:
+            raise InputError(f"no key in {keys} opens this backup's secrets. Nothing has been changed")
+        source.settings.update({evidence_key.key: evidence_key} if evidence_key else {})
     if purpose == "trial":
         if has_connectors(site_dir):
             raise InputError(
@@ -272,6 +288,7 @@ def restore(
         days_of(source.settings),
         doubted,
         source.is_trial(),
+        lacking_secrets,
     )
 
 

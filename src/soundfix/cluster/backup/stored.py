@@ -28,6 +28,7 @@ from typing import IO, NamedTuple
 import msgspec
 
 from soundfix.cluster.backup.backups import BACKUP_MARK_FILE, back_up
+from soundfix.cluster.backup.encryption import encrypt_secrets, has_no_plain_secrets
 from soundfix.cluster.backup.places import Listed, Place, open_place
 from soundfix.cluster.backup.stopped import local_folders, read_history
 from soundfix.cluster.files.origin import ARCHIVE_FILE
@@ -35,6 +36,7 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, BackupSettings, load_
 from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.model.errors import InputError
 from soundfix.store.archive.checks import is_sqlite_file_sound
+from soundfix.store.archive.writer import remove_archive
 from soundfix.store.disk import replacing
 from soundfix.store.recovery.archive_files import read_catalogue, read_state
 from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
@@ -122,9 +124,8 @@ def _make_room(place: Place, staged: Path, ids: Sequence[str], keep: int) -> Non
 def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, backup_id: str) -> str:
     """Back a node up, and return the manifest's key. With the same `staged` file, a later call resumes."""
     folders = _folders_of(site_dir, name)
-    if not (staged.exists() and is_sqlite_file_sound(staged)):
-        staged.unlink(missing_ok=True)
-        back_up(site_dir, name, staged, with_segments=False)
+    if not (staged.exists() and is_sqlite_file_sound(staged) and has_no_plain_secrets(staged)):
+        _stage(site_dir, name, staged)
     if read_history(staged).is_trial():
         raise InputError(
             f"this is a trial, whose backup in {place.url} would pass for the real site's newest: "
@@ -172,6 +173,17 @@ def store_backup(place: Place, site_dir: Path, name: str | None, staged: Path, b
         (mark := folders[0] / BACKUP_MARK_FILE).touch(0o600)
         os.utime(mark, (taken_s, taken_s))
     return key
+
+
+def _stage(site_dir: Path, name: str | None, staged: Path) -> None:
+    """Make the copy of the SQLite file that will leave the site."""
+    for stale in (staged, plain := staged.with_name(f"{staged.name}.plain")):
+        remove_archive(stale)
+    try:
+        back_up(site_dir, name, plain, with_segments=False)
+        encrypt_secrets(plain, staged, load_settings(site_dir / SETTINGS_FILE))
+    finally:
+        remove_archive(plain)
 
 
 def read_back(place: Place, key: str, site_dir: Path, name: str | None, staged: Path, after: str) -> ReadBack:

@@ -39,8 +39,18 @@ _CONNECTORS = ("alerts", "mqtt")
 _BACKUPS = "backups"
 CREDENTIALS_FILE = f"{RESTORED_FOLDER}/{_BACKUPS}.credentials_file"
 """It is named, but never carried: a backup must not give the means to delete all the others."""
+_PUBLIC_FILES = (f"{RESTORED_FOLDER}/site.sections", f"{RESTORED_FOLDER}/http.basemap")
 
 _logger = logging.getLogger(__name__)
+
+
+class Encrypted(msgspec.Struct):
+    """The secrets of a backup that has left the site."""
+
+    names: list[str]
+    """What they are, in words."""
+    copies: list[bytes]
+    """One for each key that may read them."""
 
 
 class Carried(msgspec.Struct):
@@ -56,6 +66,21 @@ class Carried(msgspec.Struct):
     """By the clock of the machine that took the backup."""
     uplinks: list[Uplink] = []
     """Those that the nodes of that machine had confirmed, and that the log may not have had yet."""
+    encrypted: Encrypted | None = None
+
+    def without_secrets(self) -> tuple["Carried", list[str]]:
+        """Return what anybody may read, and the rest in words. An address can be a secret, like a file."""
+        table = {key: each for key, each in self.table.items() if key not in _CONNECTORS}
+        table["site"] = {key: each for key, each in self.table["site"].items() if key != "ping_url"}
+        names = [
+            f"the settings and secrets of {each} `{name}`"
+            for each in _CONNECTORS
+            for name in self.names(each)
+        ]
+        names += ["`site.ping_url`"] * (table["site"] != self.table["site"])
+        names += ["the HTTPS certificate and key"] * self.https
+        files = {name: each for name, each in self.files.items() if name in _PUBLIC_FILES}
+        return replace(self, table=table, files=files), names
 
     def names(self, connector: str) -> list[str]:
         """Return the names of the `alerts` or of the `mqtt` brokers."""
