@@ -42,16 +42,23 @@ def line(row, *arrays, first=None, freed=(), **fields):
     return Revision(location(BASE + row, first and BASE + first, **fields), list(arrays), labels, freed)
 
 
-def write(store, part, *lines, epoch=0, published_s=START_S, **fields):
+def write(store, part, *lines, epoch=0, published_s=START_S, closed_s=0.0, **fields):
     lines = [
         replace(each, location=replace(each.location, epoch=epoch, published=published_s)) for each in lines
     ]
-    steps = list(encode_steps(Batch(epoch, published_s, lines, **fields), store.ledger.roster))
+    steps = list(encode_steps(Batch(epoch, published_s, lines, **fields), store.ledger.roster, closed_s))
     return store.apply(Feed(*store._fence(part_seat(part)), steps, seat=part_seat(part)))
 
 
 def region(name, state="healthy", published=START_S):
     return RegionState(region=name, state=state, reachable=1.0, arrays=9, published=published)
+
+
+@pytest.mark.parametrize(("step_s", "is_late"), [(0.25, False), (8.0, True)])
+def test_a_line_is_stamped_when_its_step_ends_and_is_marked_by_that(store, step_s, is_late):
+    prompt = line(1, 0, time=START_S - 1, delayed=False)
+    (published,) = write(store, 0, prompt, closed_s=START_S + step_s).lines.locations()
+    assert (published.published, published.delayed) == (START_S + step_s, is_late)
 
 
 @pytest.mark.parametrize("x_m", [1.25, 1 / 3], ids=["pieced", "spelt"])

@@ -52,6 +52,7 @@ _FOLLOWED_A_STEP = 200  # Those that only stand for lines of the feed bring no n
 _MOST_REFITS_A_STEP = 8
 # Between steps of the backfill, of 50 sounds each. A quicker flood of lines makes the live ones queue.
 _BACKFILL_GAP_S = 0.015
+_REPAIRS_S = 0.05  # After so long at repairs in one step, no further job begins, since live sounds wait.
 _MOVING_S = 30.0  # Ground that a plan lets another part read may become that part's within this.
 _FORGETFUL_HZ = 0.1  # With more reports than this from each array, a new locator learns its crags in minutes.
 _MOST_ECHOED = 500  # So many arrays' crags add 6 kB to a checkpoint, and spare a new core the worst echoes.
@@ -272,17 +273,18 @@ class Leader:
             self._checkpoint_changed |= checkpoint != self._checkpoint
             self._checkpoint, self._checkpoint_s = checkpoint, heard_s
 
-    def finish(self, now_s: float, heard_s: float) -> Batch | None:
-        """Take a step of the backfill, and return the batch if there is anything to commit."""
+    def finish(self, now_s: float, heard_s: float, timer: Callable[[], float]) -> Batch | None:
+        """Do repairs for a moment by the `timer`, and return the batch if there is anything to commit."""
         self._feed_writer.advance(now_s)
         if abs(now_s - self._backfilled_s) >= _BACKFILL_GAP_S:
             self._backfilled_s = now_s
             self._num_backfill_steps = min(self._num_backfill_steps + 1, _MOST_BACKFILL_STEPS)
         if not self._transactor.is_open:
             return None
-        while self._num_backfill_steps:
+        until_s = timer() + _REPAIRS_S
+        while self._num_backfill_steps and timer() < until_s:
             self._num_backfill_steps -= 1
-            if self.repairs.work(heard_s):
+            if self.repairs.work(heard_s, lambda: timer() < until_s):
                 self._checkpoint_s = -math.inf
         return self.close()
 

@@ -141,6 +141,8 @@ class Repairs:
                 progress=lambda: {"withdrawals": dict(self.withdrawals.progress)},
             ),
         ]
+        self._works = [job.work for job in self._all if job.work]
+        self._next_work = 0
 
     @property
     def settled(self) -> bool:
@@ -158,9 +160,18 @@ class Repairs:
             if job.note:
                 job.note(lines)
 
-    def work(self, now_s: float) -> bool:
-        """Take one small step of each job. Return whether the next checkpoint should not wait."""
-        return True in [job.work(now_s) for job in self._all if job.work]
+    def work(self, now_s: float, has_time: Callable[[], bool]) -> bool:
+        """Take one small step of each job, while there is time. The next call begins with those left out.
+
+        Return whether the next checkpoint should not wait.
+        """
+        results = []
+        for _ in self._works:
+            results.append(self._works[self._next_work](now_s))
+            self._next_work = (self._next_work + 1) % len(self._works)
+            if not has_time():
+                break
+        return True in results
 
     def inherit(self, legacy: Legacy) -> None:
         """Go on from where a former owner had got to."""

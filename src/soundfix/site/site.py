@@ -87,6 +87,8 @@ class Site:
         """As `LiveSpans.ahead_s`. The caller sets it."""
         self.is_shed = False
         """Whether it must be cold unless it leads, because its machine is full. The caller sets it too."""
+        self.timer: Callable[[], float] = lambda: 0.0
+        """It measures how long repairs hold up live sounds. A caller that runs in real time sets it."""
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
         self._duty, self._lateness = Duty(), Lateness()
@@ -346,7 +348,7 @@ class Site:
             leader.publish(self._proposals, is_heavy=self._duty.is_heavy)
             self._proposals = []
         self._do_chores(now_s)
-        return leader.finish(now_s, self._tracks.reached_s(self._time.now_s)) if leader else None
+        return leader.finish(now_s, self._tracks.reached_s(self._time.now_s), self.timer) if leader else None
 
     def _has_caught_up(self) -> bool:
         return self._chores_s >= self._time.received_s and not (self._chores or len(self._tracks.waiting))

@@ -74,6 +74,7 @@ class CoreHost:
         self._site = Site(
             self._roster, self._history, backfill, begin.planned.assignment(), names_reports=False
         )
+        self._site.timer = time.monotonic
         self._status = begin.status
         self._epochs = CoreEpochs(self._site, Archive(Path(begin.archive)), threads)
         self._adopt(wait=True)
@@ -138,9 +139,8 @@ class CoreHost:
         replies: list[Message] = []
         if batch is not None:
             assert self._term is not None
-            replies.append(
-                Decided(self._term, list(encode_steps(batch, self._roster)), time.monotonic() - started_s)
-            )
+            steps = list(encode_steps(batch, self._roster, closed_s=self._now_s()))
+            replies.append(Decided(self._term, steps, time.monotonic() - started_s))
         if started_s - self._pulsed_s >= _PULSE_S:
             self._pulsed_s = started_s
             site, self._is_ready = self._site, self._site.is_ready

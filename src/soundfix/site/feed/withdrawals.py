@@ -1,14 +1,16 @@
 """Takes withdrawn reports out of the feed: each event that rests on one is located without it, or retracted.
 
 The feed is read backwards from its end, so what rangers are acting on now is put right first. The checkpoint
-says how far each reading has got. Reading a stretch again changes nothing, so a takeover is safe.
+says how far each withdrawal's reading has got. Reading a stretch again changes nothing, so a takeover is
+safe. A step reads one page, for every withdrawal that needs it. The reading that is least far back goes
+first, so withdrawals that are made one after another soon share their pages.
 
 Each part reads the lines that concern it. An event is best put right by the part that is home to its first
 report. But that part may have finished before a neighbour wrote it, so the others see to any that are left.
 """
 
-import math
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 
 import msgspec
 import numpy as np
@@ -130,6 +132,17 @@ def _below(bits: int, stop: int) -> int:
     return bits & ((1 << stop) - 1)
 
 
+@dataclass(slots=True)
+class _Reading:
+    """How far back the feed has been read for one withdrawal."""
+
+    withdrawn: Withdrawn
+    end: Bookmark
+    """This part's lines after this have been screened."""
+    cursor: int | None = None
+    """None until history has the feed up to its `end`, and DONE once it has gone back far enough."""
+
+
 class Withdrawals:
     """One leader's work on the withdrawals."""
 
@@ -152,7 +165,8 @@ class Withdrawals:
         self._all: Sequence[Withdrawn] = ()
         self._clean_from_id = 0
         """Every locator knew of every withdrawal before it read this report."""
-        self._readings: dict[str, Iterator[bool]] = {}
+        self._readings: dict[str, _Reading] = {}
+        self._steps, self._has_finished_one = self._read_back(), False
         self._spared: dict[str, int] = {}
 
     @property
@@ -185,7 +199,7 @@ class Withdrawals:
         cancelled = [each for each in undone if each.cancelled and each.name not in self._readings]
         self._readings = {
             each.name: self._readings.get(each.name)
-            or self._read_back(each, self._feed_writer.transactor.bookmark())
+            or _Reading(each, self._feed_writer.transactor.bookmark())
             for each in undone
         }
         for each in self._all if names_of(earlier) != names_of(self._all) else ():
@@ -222,12 +236,11 @@ class Withdrawals:
         return older if older.bit_count() == self.progress.get(f"{key}/settled") else 0
 
     def work(self) -> bool:
-        """Take one small step of each reading. Return whether any has finished."""
-        finished = [name for name, reading in self._readings.items() if next(reading, None) is None]
-        for name in finished:
-            self.progress[name] = DONE
-            del self._readings[name]
-        return bool(finished)
+        """Take one small step. Return whether any withdrawal has been carried out by it."""
+        self._has_finished_one = False
+        if self._readings:
+            next(self._steps)
+        return self._has_finished_one
 
     def screen(self, proposal: Proposal, solved: Epoch) -> tuple[Proposal, Epoch]:
         """Return a proposal without any withdrawn reports, and with none at all if the rest make no sound."""
@@ -246,37 +259,55 @@ class Withdrawals:
         kept: list[int] = reports["id"][~is_withdrawn(reports, self._all)].tolist()
         return kept
 
-    def _read_back(self, withdrawn: Withdrawn, end: Bookmark) -> Steps[None]:
-        """This part's lines after the `end` have been screened."""
-        writer, others, published_s = self._feed_writer, list[Revision](), math.inf
-        cursor = self.progress.get(withdrawn.name, (yield from end.until_in(self._history)) + 1)
-        while cursor and published_s >= withdrawn.since_s - CLOCK_SLACK_S:
-            page, own = self._history.page_before(cursor), list[Revision]()
-            cursor, published_s = page.cursor, page.published_s
-            for line in self._resting_on(withdrawn, page):
-                (own if writer.labels.is_home(line) else others).append(line)
-            yield from writer.transactor.until_it_stands(self._put_right, own)
-            if len(others) >= _MOST_LEFT:
-                yield from self._see_to(others)
+    def _read_back(self) -> Steps[None]:
+        """Serve whatever readings there are, for ever."""
+        writer, others, due_s = self._feed_writer, list[Revision](), 0.0
+        while True:
+            if cursors := [each.cursor for each in self._begun() if each.cursor]:
+                page = self._history.page_before(max(cursors))
+                sharing = [each for each in self._readings.values() if (each.cursor or 0) > page.cursor]
+                own = list[Revision]()
+                for line in self._resting_on([each.withdrawn for each in sharing], page):
+                    if writer.labels.is_home(line):
+                        own.append(line)
+                    else:
+                        others.append(line)
+                        due_s = writer.now_s + _HOME_S
+                yield from writer.transactor.until_it_stands(self._put_right, own)
+                for each in sharing:
+                    is_far_enough = page.published_s < each.withdrawn.since_s - CLOCK_SLACK_S
+                    each.cursor = DONE if is_far_enough else page.cursor
+            # Put right whatever other parts leave of their events, once they have had their time.
+            while len(others) >= _MOST_LEFT and writer.now_s < due_s:
+                yield False
+            if others and writer.now_s >= due_s:
+                yield from writer.transactor.until_it_stands(self._put_right, others)
+                others = []
             if not others:
-                self.progress[withdrawn.name] = cursor
+                self._note_progress()
             yield True
-        yield from self._see_to(others)
 
-    def _see_to(self, others: list[Revision]) -> Steps[None]:
-        """Put right whatever their own parts leave of some events, and empty the list."""
-        due_s = self._feed_writer.now_s + _HOME_S
-        while others and self._feed_writer.now_s < due_s:
-            yield False
-        yield from self._feed_writer.transactor.until_it_stands(self._put_right, others)
-        others.clear()
+    def _begun(self) -> Iterator[_Reading]:
+        for name, each in self._readings.items():
+            if each.cursor is None and each.end.cursor is not None and each.end.is_in(self._history):
+                each.cursor = self.progress.get(name, each.end.cursor + 1)
+            if each.cursor is not None:
+                yield each
 
-    def _resting_on(self, withdrawn: Withdrawn, page: Page) -> list[Revision]:
+    def _note_progress(self) -> None:
+        for name, each in list(self._readings.items()):
+            if each.cursor is not None:
+                self.progress[name] = each.cursor
+            if each.cursor == DONE:
+                del self._readings[name]
+                self._has_finished_one = True
+
+    def _resting_on(self, withdrawals: list[Withdrawn], page: Page) -> list[Revision]:
         """Return the lines that hold a withdrawn report, newest first."""
-        if not (ids := page.report_ids(withdrawn.first_id)):
+        if not (withdrawals and (ids := page.report_ids(min(each.first_id for each in withdrawals)))):
             return []
         reports = read_reports(ids, self._history)
-        bad_ids = set(reports["id"][is_withdrawn(reports, [withdrawn])].tolist())
+        bad_ids = set(reports["id"][is_withdrawn(reports, withdrawals)].tolist())
         return [line for line in reversed(page.lines) if not bad_ids.isdisjoint(line.report_ids)]
 
     def _put_right(self, line: Revision) -> Steps[None]:

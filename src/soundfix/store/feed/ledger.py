@@ -81,7 +81,8 @@ class FeedLedger:
 
     def _add_batch(self, batch: PackedBatch, part: int, plan: int) -> list[Verdict]:
         state = self.state
-        self._advance(batch.epoch if batch.epoch <= state.stored_epoch else 0, batch.published_s)
+        published_s = max(batch.published_s, batch.closed_s)
+        self._advance(batch.epoch if batch.epoch <= state.stored_epoch else 0, published_s)
         if not state.moments or state.published_s >= state.moments[-1][1] + _MOMENT_S:
             state.moments = (*state.moments[-1:], (state.cursor, state.published_s))
         verdicts = [self._add_lines(batch, state.seats[part_seat(part)])] if batch.heads else []

@@ -45,6 +45,8 @@ class PackedBatch(msgspec.Struct, array_like=True, frozen=True, gc=False):
     checkpoint: bytes | None = None
     plan: int = 0
     is_pipelined: bool = False
+    closed_s: float = 0.0
+    """When its writer had finished it. Its lines are stamped no earlier, and judged late by that."""
 
     def lines(self) -> PackedLines:
         """Return its lines with their writer's own numbers."""
@@ -75,7 +77,7 @@ decode_batch = msgspec.msgpack.Decoder(PackedBatch).decode
 decode_old_step = msgspec.msgpack.Decoder(OldStep).decode
 
 
-def encode_steps(batch: Batch, roster: Roster | None = None) -> Iterator[bytes]:
+def encode_steps(batch: Batch, roster: Roster | None = None, closed_s: float = 0.0) -> Iterator[bytes]:
     """Yield a batch's steps, which may go into several records. The `roster` is needed for any `labels`.
 
     Raises `msgspec.ValidationError` for what no node could read back, such as NaN in a line. In the log,
@@ -94,6 +96,7 @@ def encode_steps(batch: Batch, roster: Roster | None = None) -> Iterator[bytes]:
         batch.checkpoint,
         batch.plan,
         batch.is_pipelined,
+        closed_s,
     )
     return PackedBatch(batch.epoch, batch.published_s, seen, heads, bodies, *rest).steps()
 

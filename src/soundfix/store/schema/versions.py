@@ -7,7 +7,7 @@
 | 3 | 0.6.0 | Every record that a client causes is guarded. Later entries of earlier formats are void. |
 | 4 | 0.7.0 | The state has a digest of what the entries did. Versions of ties jump after a restore. |
 | 5 | 0.8.0 | Lines and calibrations have fields that 0.7.0 would misread or drop. Checkpoints have rows. |
-| 6 | 0.9.0 | Reports that are given back keep their first receipts, which 0.8.0 would ignore. |
+| 6 | 0.9.0 | Given-back reports keep their receipts. Batches say when they closed. 0.8.0 ignores both. |
 
 Releases do not run side by side. Every entry of the log and every archive names its format, and a release
 refuses a later one. So the first entry that a node writes stops every node of an earlier release, and what
