@@ -25,7 +25,8 @@ and the SQLite file had 6.2 MB against 12.5 MB. One checked copy of it took 0.03
 
 Keeping the log longer had two costs of its own. A trim now deletes many records, so it goes 256 at a time and lets appends
 in between. And the log is a larger target: SQLite cannot delete rows from a damaged page, so such a log would have grown
-for ever. A trim or an append that meets damage now moves the later records to a new file.
+for ever. A trim or an append that meets damage now moves the later records to a new file. If some of those are damaged too, it keeps only what the
+archive lacks, and the spare is made anew. [When a copy counts](proving-a-copy.md) has the cases in which the spare is not used.
 
 One copy is still all there is of what only the log has: the last 0.5 s of reports, or 120 s of a resting site's heartbeats.
 A running node has those in memory too, so losing them takes a crash as well as damage to the log's end.

@@ -55,6 +55,7 @@ from tests.support.cluster.folders import (
     make_site,
     refusal,
     reports_for,
+    set_expiry,
     set_tokens,
     soundfix,
     works,
@@ -123,6 +124,16 @@ def test_what_an_admin_took_away_outlasts_a_restore_on_a_machine_that_missed_it(
     assert not works(apart.n1, "chief") and works(apart.n1, "new chief") and works(apart.n1, "new gateway")
     assert gateways_arrays(apart.n1) == {"oak"}
     assert RETIREMENT_PREFIX + "1" in history_of(apart.n1).settings
+
+
+def test_a_restore_takes_a_later_admin_from_another_machine_if_only_one_that_expires_would_be_left(apart):
+    for node in (apart.n1, apart.n3):
+        set_expiry(node, "visitor", "admin", time.time() + DAY_S)
+    soundfix("backup", backup := apart.backup.with_name("later"), "--dir", apart.n1.parent, "--incomplete")
+    set_tokens(apart.n3, {"chief": None, "new chief": "admin"})
+    soundfix(*RESTORE_REAL, backup, "--dir", apart.n1.parent, "--replace", "--keep-tokens")
+    take_up_the_restore(apart)
+    assert not works(apart.n1, "chief") and works(apart.n1, "new chief")
 
 
 def test_a_restore_does_not_wait_for_the_history_of_a_replica_that_is_given_up(apart):

@@ -52,6 +52,7 @@ from tests.support.cluster.folders import (
     put_token,
     refusal,
     reports_for,
+    set_expiry,
     set_tokens,
     soundfix,
     works,
@@ -321,6 +322,18 @@ def test_tokens_that_were_replaced_since_the_backup_leave_an_admin_and_the_gatew
     (admin,) = printed if folder == "a machine's" else [first_tokens(one.dir)["admin"]]
     assert works(one.n1, admin) and works(one.n1, "new gateway") and works(one.n1, "ranger")
     assert not any(works(one.n1, secret) for secret in replaced)
+
+
+@pytest.mark.parametrize("left_s", [-DAY_S, DAY_S])
+def test_an_admin_token_that_expires_does_not_count_as_the_restored_sites_admin(one, left_s):
+    (one.n1 / EMBEDDED_LOG_FILE).unlink()
+    set_expiry(one.n1, "chief", "admin", time.time() + left_s)
+    one.backup.unlink()
+    soundfix("backup", one.backup, "--dir", one.dir)
+    set_tokens(one.n1, {"new chief": "admin", one.tokens["admin"]: None})
+    working, _, expired = soundfix(*one.restore).partition("These have EXPIRED")
+    assert ("chief" in expired, "chief" in working) == (left_s < 0, left_s > 0)
+    assert (admin := first_tokens(one.dir)["admin"]) != one.tokens["admin"] and works(one.n1, admin)
 
 
 def test_restores_on_several_machines_at_one_moment_begin_different_logs(four, monkeypatch):

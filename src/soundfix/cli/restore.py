@@ -1,6 +1,7 @@
 """`soundfix restore`: a site from a backup, on one node or many."""
 
 import shutil
+import time
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
@@ -251,9 +252,14 @@ def _tell_of_retention(restored: restoring.Restored) -> None:
 
 
 def _tell_of_tokens(site_dir: Path, restored: restoring.Restored) -> None:
-    if restored.tokens:
+    now_s = time.time()
+    if working := [each for each in restored.tokens if not each.has_expired(now_s)]:
         click.echo("\nThese tokens work:")
-        _print_tokens(restored.tokens)
+        _print_tokens(working)
+    if expired := [each for each in restored.tokens if each.has_expired(now_s)]:
+        click.echo("\nThese have EXPIRED, by all that is known here:")
+        _print_tokens(expired)
+        click.echo("Renew any that is still in use with `soundfix token limit ID --expires WHEN`.")
     if restored.withheld:
         click.echo("\nThese DO NOT WORK, since nothing here shows that they are still in force:")
         _print_tokens(restored.withheld)

@@ -161,7 +161,7 @@ async def _run_on_log(
             searches=backing.searches,
             vote_fault=backing.vote_fault,
             unlisted_voters=backing.unlisted_voters,
-            damage=lambda: folder.damage,
+            damage=lambda: folder.damage or folder.lost_segment,
             is_replica=backing.is_replica,
             num_lacking=lambda: len(folder.lacking),
             ask_clocks=backing.ask_clocks,

@@ -93,10 +93,14 @@ class NodeChecks:
     def _check(self) -> tuple[float, dict[str, str]]:
         """Return when the node was last backed up, and its problems."""
         settings, name, folder = self._settings, self._node.name, self._node.dir
-        problems, mark, http = {}, folder / BACKUP_MARK_FILE, settings.http
-        least_bytes = _LEAST_FREE_BYTES + _LEAST_FREE_SHARE * (folder / ARCHIVE_FILE).stat().st_size
-        if shutil.disk_usage(folder).free < least_bytes:
-            problems["disk"] = f"The disk of {name} has less than {least_bytes / 2**30:.0f} GiB free"
+        problems, mark, http, backup_s = {}, folder / BACKUP_MARK_FILE, settings.http, 0.0
+        try:
+            backup_s = mark.stat().st_mtime if mark.exists() else 0.0
+            least_bytes = _LEAST_FREE_BYTES + _LEAST_FREE_SHARE * (folder / ARCHIVE_FILE).stat().st_size
+            if shutil.disk_usage(folder).free < least_bytes:
+                problems["disk"] = f"The disk of {name} has less than {least_bytes / 2**30:.0f} GiB free"
+        except OSError as error:  # This must not hide the other problems.
+            problems["folder"] = f"{name} cannot read its archive's folder: {error}"
         servers = (*settings.mqtt, *settings.alerts)
         authorities = [each.ca for each in servers]
         for path in filter(None, (http.certificate, *(each.certificate for each in servers), *authorities)):
@@ -107,7 +111,7 @@ class NodeChecks:
                 server_context(http.certificate, http.key)
         except InputError as error:
             problems["https"] = f"{name} still serves an earlier certificate, since it {error}"
-        return mark.stat().st_mtime if mark.exists() else 0.0, problems
+        return backup_s, problems
 
 
 def findings_of(service: Service) -> dict[str, Findings]:

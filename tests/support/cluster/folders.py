@@ -94,6 +94,13 @@ def set_tokens(node_dir, roles):
             store.apply(put_token(store, secret, role))
 
 
+def set_expiry(node_dir, secret, role, expires_s):
+    token = new_token(digest := hash_token(secret), role, secret, 0.0).limited(1.0, expires=expires_s)
+    with writing(node_dir) as store:
+        version = store.ledger.setting(TOKEN_PREFIX + digest).version
+        store.apply(Put(TOKEN_PREFIX + digest, version, msgspec.msgpack.encode(token)))
+
+
 def leave_in_log(node_dir, make_record):
     """As a single node does that is killed just after it has acknowledged something."""
 

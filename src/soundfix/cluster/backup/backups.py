@@ -31,6 +31,7 @@ from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
     EMBEDDED_LOG_FILE,
     ETCD_FOLDER,
+    SPARE_FILE,
     load_origin,
     load_untried,
 )
@@ -90,7 +91,11 @@ def _back_up(
             with contextlib.suppress(InUse):
                 locks.enter_context(locked(each, to_read=True))
                 stopped.append(each)
-        wanted = [each for each in ([named] if named else folders) if (each / ARCHIVE_FILE).exists()]
+        wanted = [
+            each
+            for each in ([named] if named else folders)
+            if (each / ARCHIVE_FILE).exists() or (each / SPARE_FILE).exists()
+        ]
         if not wanted:
             raise InputError(f"{name or 'no node'} of {site_dir} has {'no' if name else 'an'} archive here")
         wanted = [each for each in wanted if not _lacks_segments(each, held or {})] or wanted
@@ -105,8 +110,9 @@ def _back_up(
             readable = scratch.enter_context(
                 readable_folder(folder, destination.parent, ARCHIVE_FILE, EMBEDDED_LOG_FILE)
             )
-            readable = scratch.enter_context(mended_folder(folder, readable, destination.parent))
+            readable, spare_doubt = scratch.enter_context(mended_folder(folder, readable, destination.parent))
             rest, doubt = _rest_of_stopped(settings, folder, readable, stopped)
+            doubt = spare_doubt or doubt
             locks.close()
         if uplinks and not settings:
             doubt = doubt or f"it holds uplinks, and --dir is not the folder with {SETTINGS_FILE}"

@@ -97,10 +97,7 @@ def outlast_others(
     """Return a restore's settings once it knows each replica's last history, and their earlier ones."""
     settings = _with_later(source, last, earlier, ("device",))
     _revoke(settings, revoke)
-    had_admin, has_admin = (
-        any(token.role == "admin" for token in tokens_in_force(each)) for each in (source.settings, settings)
-    )
-    if had_admin and not has_admin:
+    if has_lasting_admin(source.settings) and not has_lasting_admin(settings):
         # There is nobody to give a new secret to, so the admins who revoked the last one stay.
         settings = _with_later(source, last, earlier, ("device", "admin"))
         _revoke(settings, revoke)
@@ -204,6 +201,11 @@ def keep_reports(settings: dict[str, Setting], days: int | None) -> None:
 def tokens_in_force(settings: Mapping[str, Setting]) -> list[Token]:
     """Return them oldest first."""
     return sorted(read_all(settings, TOKEN_PREFIX, Token), key=lambda token: token.issued)
+
+
+def has_lasting_admin(settings: Mapping[str, Setting]) -> bool:
+    """Return whether an admin's token never expires. Any other would only put off a lock-out."""
+    return any(token.role == "admin" and token.expires is None for token in tokens_in_force(settings))
 
 
 def last_history(source: History, present: Sequence[History], set_aside: Sequence[History]) -> History | None:

@@ -22,6 +22,7 @@ from soundfix.cluster.backup.held_uplinks import find_doubted, hold_again, with_
 from soundfix.cluster.backup.later_changes import LaterChanges
 from soundfix.cluster.backup.restore_settings import (
     Outlasting,
+    has_lasting_admin,
     keep_reports,
     last_history,
     lift_doubtful_limit,
@@ -91,7 +92,7 @@ class Restored:
     state: State
     num_reports: int
     tokens: list[Token]
-    """Those that are in force."""
+    """Those that are not revoked, though some may have expired."""
     withheld: list[Token]
     unknown: list[str]
     """Ids to revoke that only another replica can know of."""
@@ -448,7 +449,7 @@ def _can_run_here(settings: Settings, node: NodeSettings) -> bool:
 
 
 def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, source: History) -> dict[Role, str]:
-    """Add a token for each first token that was withheld, and an admin's if there would be none."""
+    """Add a token for each first token that was withheld, and an admin's if none would last."""
     if settings is None or not (settings.keys / FIRST_TOKENS_FILE).exists():
         return {}  # `up` or `init` will make first tokens.
     first = {TOKEN_PREFIX + digest: role for digest, role in load_first_tokens(settings.keys).items()}
@@ -460,7 +461,7 @@ def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, source: H
     }
     lacking = {first[key] for key in first.keys() & {*kept.withheld, *left_out}}
     to_come = [role for key, role in first.items() if key not in kept.settings]
-    if "admin" not in (*to_come, *(token.role for token in tokens_in_force(kept.settings))):
+    if "admin" not in to_come and not has_lasting_admin(kept.settings):
         lacking.add("admin")
     secrets = {role: new_secret() for role in sorted(lacking)}
     for role, secret in secrets.items():

@@ -126,25 +126,44 @@ def readable_folder(folder: Path, spare: Path, *names: str) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def mended_folder(folder: Path, readable: Path, room: Path) -> Iterator[Path]:
-    """Yield a `readable_folder`, or if a single node's archive is damaged, one with its spare and its log."""
-    parts = folder / SPARE_FILE, folder / EMBEDDED_LOG_FILE
-    if all(map(Path.exists, parts)) and not is_sqlite_file_sound(readable / ARCHIVE_FILE):
+def mended_folder(folder: Path, readable: Path, room: Path) -> Iterator[tuple[Path, str | None]]:
+    """Yield a `readable_folder`, or one with a single node's spare and log if those have more.
+
+    If the log cannot bring that spare up to date, the reason to doubt it comes too.
+    """
+    spare, archive = folder / SPARE_FILE, readable / ARCHIVE_FILE
+    position, own_position = _position_of(spare), _position_of(archive)
+    is_later = position > own_position
+    if position >= 0 and (is_later or not is_sqlite_file_sound(archive)):
         with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=room) as name:
-            shutil.copyfile(parts[0], (copy := Path(name)) / ARCHIVE_FILE)
+            shutil.copyfile(spare, (copy := Path(name)) / ARCHIVE_FILE)
             _copy_sqlite_files(folder, [EMBEDDED_LOG_FILE], copy)
-            if is_sqlite_file_sound(copy / ARCHIVE_FILE) and _has_rest_of_log(copy):
-                yield copy
+            is_whole = asyncio.run(_has_log_after(copy / EMBEDDED_LOG_FILE, position))
+            if (is_whole or is_later) and (own_position < 0 or is_sqlite_file_sound(copy / ARCHIVE_FILE)):
+                yield (
+                    copy,
+                    None if is_whole else "only an earlier copy of it can be read, without the log since",
+                )
                 return
-    yield readable
+    yield readable, None
 
 
-def _has_rest_of_log(folder: Path) -> bool:
-    try:
-        rest_of_log(folder, ())
-    except UNREADABLE:
-        return False
-    return True
+def _position_of(path: Path) -> int:
+    """Return -1 for an archive that is missing, or too damaged to say."""
+    with contextlib.suppress(*UNREADABLE), contextlib.closing(DamagedArchive(path)) as archive:
+        return archive.state().position
+    return -1
+
+
+async def _has_log_after(path: Path, position: int) -> bool:
+    with contextlib.suppress(*UNREADABLE):
+        if path.exists() and path.stat().st_size:
+            log = SqliteLog(path)
+            try:
+                return await log.has_all_after(position)
+            finally:
+                await log.close()
+    return False
 
 
 def _copy_sqlite_files(folder: Path, names: Sequence[str], destination: Path) -> None:

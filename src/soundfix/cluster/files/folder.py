@@ -37,7 +37,7 @@ from soundfix.cluster.files.origin import (
     write_durably,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.archive.checks import take_over
+from soundfix.store.archive.checks import find_lost_segment, take_over
 from soundfix.store.archive.reader import Archive
 from soundfix.store.disk import sync_path
 from soundfix.store.log.etcd import LogReplaced
@@ -112,6 +112,8 @@ class NodeFolder:
         """Whether the damage that the last inspection found can make no answer wrong."""
         self.damage: str | None = None
         """What is wrong with the archive. It stays in its place until a sound copy is at hand."""
+        self.lost_segment: str | None = None
+        """What the last inspection found wrong with an older segment of a node that has no peers."""
         self._outvoted_by: Collection[str] = ()
         self.log_end = load_log_end(path) or LogEnd()
         """What it had past its archive, until the site's history is seen to have that too."""
@@ -232,12 +234,20 @@ class NodeFolder:
                 take_over(self.archive, whole=whole, partial=self.has_peers) if self.archive.exists() else 0
             )
             self.survey_segments()
+            lost = find_lost_segment(self.archive) if archived and not (whole or self.has_peers) else None
+            self.lost_segment = None if lost is None else str(lost)
         except ArchiveDamaged as error:
             self.damage, self.lacks_only_old_blocks = str(error), isinstance(error, OldBlockDamaged)
             return
         self._archived, self._unread, self.damage = archived, False, None if whole else self.damage
         if archived > self.origin.base:
             self.untried = None
+
+    def note_if_deleted(self) -> None:
+        """An open archive whose file was deleted goes on working, but only until the node stops."""
+        if self._synced is not None and not self.damage and not self.archive.exists():
+            _logger.error("%s has been deleted", self.archive)
+            self.damage = "its file has been deleted"
 
     def survey_segments(self, damaged: Iterable[str] = ()) -> None:
         """Learns which segments it lacks, given any that were found damaged. It blocks."""

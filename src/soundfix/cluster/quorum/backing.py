@@ -33,7 +33,7 @@ from soundfix.cluster.quorum.placing import Burden, DiskTimer
 from soundfix.cluster.quorum.refilling import Refiller
 from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.roster import Roster
-from soundfix.cluster.quorum.spare import Spare
+from soundfix.cluster.quorum.spare import Spare, check_not_emptied
 from soundfix.cluster.quorum.standby import Standby
 from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.cluster.quorum.trimming import Trimmer
@@ -87,6 +87,7 @@ async def _embedded(settings: LogSettings, folder: NodeFolder) -> AsyncIterator[
         raise InputError(f"{folder.archive} is missing: restore the site from a backup")
     if folder.is_unread and not (folder.path / EMBEDDED_LOG_FILE).exists():
         raise InputError(f"cannot read {folder.archive}: {folder.damage or 'look for a full disk'}")
+    check_not_emptied(folder)
     log = SqliteLog(folder.path / EMBEDDED_LOG_FILE, folder.archived)
     try:
         backing = Embedded(log, spare := Spare(folder, log))

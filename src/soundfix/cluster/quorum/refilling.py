@@ -71,6 +71,7 @@ class Refiller:
         """As `Backing.until_replaceable`."""
         wait_s = _LOOK_FOR_COPY_S
         while True:
+            self._folder.note_if_deleted()
             if self._folder.damage and any(peer.archived for peer in (await self._live_peers()).values()):
                 if await self._fetch(self._folder.damage):
                     return

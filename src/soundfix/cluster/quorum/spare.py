@@ -3,11 +3,14 @@
 Whatever damages the archive's file, the node puts the spare in its place and applies the log again, as a node
 of several does with a peer's copy. The spare is renewed once the log since it is as large as itself. So it
 at most doubles what the log writes, and the archive's own writes cost nothing more. See journal/one-disk.md.
+
+The spare counts only with all of the log since, so both are read before it is used, and once a day.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import shutil
 import sqlite3
 import time
@@ -15,7 +18,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.origin import SPARE_FILE
+from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE, SPARE_FILE
+from soundfix.model.errors import InputError
 from soundfix.store.archive.checks import is_sqlite_file_sound
 from soundfix.store.archive.reader import Archive
 from soundfix.store.archive.writer import create_archive
@@ -25,11 +29,13 @@ from soundfix.store.recovery.archive_files import export_state, read_state
 from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.schema.retention import Horizon
 from soundfix.store.schema.versions import NewerFormat
+from soundfix.store.segments.files import folder_of, names_in
 
 _QUICK_BYTES = 128 * 2**20  # A larger file is first copied while the node serves, and not before.
 _SPACE_NEEDED = 2  # With less free space than so many copies take, reports have the better claim to it.
 _LOOK_S, _RESTING_LOOK_S = 1.0, 60.0
 _RETRY_S = 600.0  # A copy that fails has cost as much as one that works.
+_CHECK_EVERY_S = 86_400.0
 _FAULTS = (OSError, sqlite3.Error, ArchiveDamaged, NewerFormat)  # The last may be damage to a header.
 
 _logger = logging.getLogger(__name__)
@@ -38,6 +44,26 @@ _logger = logging.getLogger(__name__)
 class _Reach(NamedTuple):
     position: int
     horizon: Horizon
+
+
+def check_not_emptied(folder: NodeFolder) -> None:
+    """Raise InputError if a node with no log has lost its archive too, and would start as a new site."""
+    log, spare = folder.path / EMBEDDED_LOG_FILE, folder.path / SPARE_FILE
+    if folder.archive.exists() or (log.exists() and log.stat().st_size):
+        return
+    if spare.exists() or names_in(folder_of(folder.archive)):
+        raise _refusal(folder, "and its log are missing")
+
+
+def _refusal(folder: NodeFolder, fault: str) -> InputError:
+    of_spare = (
+        "`soundfix backup FILE --incomplete` makes one of its spare, which may lack the newest reports and "
+        "revocations. "
+    ) * (folder.path / SPARE_FILE).exists()
+    return InputError(
+        f"{folder.archive} {fault}: restore the site from a backup. {of_spare}"
+        f"To begin as a new site, move {folder.path} away"
+    )
 
 
 class Spare:
@@ -49,16 +75,30 @@ class Spare:
         self._reach: _Reach | None = None
         self._logged_bytes = 0
         self._retry_s = 0.0
+        self._checked_s = -math.inf
+        self._is_doubted = False
+        self._found_position = 0
+        log.copies_end_at = lambda: (self.limit_trim(folder.synced), folder.synced)
         with contextlib.suppress(*_FAULTS):
             reach = _reach_of(self._path)
-            self._reach = reach if log.trimmed <= reach.position else None
+            self._reach, self._found_position = (
+                reach if log.trimmed <= reach.position else None,
+                reach.position,
+            )
 
     def limit_trim(self, through: int) -> int:
         """Return how much of the log may go, given how much the archive has no need of."""
         return min(through, self._reach.position) if self._reach else through
 
     async def make_first(self) -> None:
-        """See that there is one before anything is confirmed. The archive must not be open."""
+        """See that there is one before anything is confirmed. The archive must not be open.
+
+        Raises InputError where the next spare would have less than the last.
+        """
+        if self._found_position > await self._log.head():
+            raise _refusal(self._folder, "and its log lack records that its spare has")
+        if self._log.trimmed and not (self._reach or self._folder.archive.exists()):
+            raise _refusal(self._folder, "is missing, and cannot be rebuilt")
         if not self._reach and self._folder.archive_bytes <= _QUICK_BYTES:
             if not self._folder.archive.exists():
                 await asyncio.to_thread(create_archive, self._folder.archive)
@@ -69,6 +109,7 @@ class Spare:
         async with self._copying:
             try:
                 if time.monotonic() >= self._retry_s:
+                    await self._check_if_due()
                     await asyncio.to_thread(self._renew_if_due)
             except _FAULTS as error:
                 if isinstance(error, ArchiveDamaged):
@@ -81,8 +122,9 @@ class Spare:
         while True:
             while not self._folder.damage:
                 await rest.sleep(_LOOK_S, _RESTING_LOOK_S)
+                self._folder.note_if_deleted()
             with contextlib.suppress(*_FAULTS):
-                if await self._is_needed() and await asyncio.to_thread(is_sqlite_file_sound, self._path):
+                if await self._is_needed() and await self._is_whole():
                     return
             await asyncio.sleep(_RETRY_S)
 
@@ -90,7 +132,7 @@ class Spare:
         """Implement `Backing.refill`."""
         async with self._copying:
             try:
-                if not await self._is_needed():
+                if not (await self._is_needed() and await self._is_whole()):
                     return False
                 with self._folder.scratch_file() as copy:
                     await asyncio.to_thread(shutil.copyfile, self._path, copy)
@@ -104,15 +146,33 @@ class Spare:
     async def _is_needed(self) -> bool:
         def is_archive_of_use() -> bool:
             path = self._folder.archive
-            return is_sqlite_file_sound(path) and read_state(path).position >= self._log.trimmed
+            return (
+                path.exists()
+                and is_sqlite_file_sound(path)
+                and read_state(path).position >= self._log.trimmed
+            )
 
-        if not self._reach or self._reach.position > await self._log.head():
+        return bool(self._reach) and not await asyncio.to_thread(is_archive_of_use)
+
+    async def _is_whole(self) -> bool:
+        """Return whether the spare is sound, and the log can bring it up to date."""
+        if not (self._reach and self._path.exists() and await self._log.has_all_after(self._reach.position)):
             return False
-        return not await asyncio.to_thread(is_archive_of_use)
+        return await asyncio.to_thread(is_sqlite_file_sound, self._path)
+
+    async def _check_if_due(self) -> None:
+        if self._reach and time.monotonic() >= self._checked_s + _CHECK_EVERY_S:
+            self._checked_s = time.monotonic()
+            if not await self._is_whole():
+                _logger.error(
+                    "the spare copy or its log is damaged, so it is made anew: the disk may be failing"
+                )
+                self._is_doubted = True
 
     def _renew_if_due(self) -> None:
         archive, logged_bytes = self._folder.archive, self._log.logged_bytes
-        if self._reach and self._path.exists():
+        is_of_use = self._reach and self._reach.position >= self._log.trimmed and not self._is_doubted
+        if self._reach and is_of_use and self._path.exists():
             is_short = logged_bytes - self._logged_bytes < self._path.stat().st_size
             # What retention deletes must leave the spare too, before the segments that it lists are gone.
             if is_short and _horizon_of(archive) == self._reach.horizon:
@@ -123,6 +183,7 @@ class Spare:
             raise OSError("the disk has too little room")
         export_state(archive, self._path)
         self._reach, self._logged_bytes = _reach_of(self._path), logged_bytes
+        self._checked_s, self._is_doubted = time.monotonic(), False
 
 
 def _reach_of(path: Path) -> _Reach:

@@ -34,24 +34,32 @@ UNION SELECT m.name, c.seqno, c.name, c.cid FROM sqlite_master AS m, pragma_inde
 
 def check_archive(path: Path, *, whole: bool = False, partial: bool = False) -> int:
     """Return the archive's position, or raise `ArchiveDamaged`. Unless `whole`, it takes bounded time."""
+    position = _check_own_file(path, whole, partial)
+    if not partial and (damage := find_lost_segment(path, whole=whole)):
+        raise damage
+    return position
+
+
+def find_lost_segment(path: Path, *, whole: bool = False) -> OldBlockDamaged | None:
+    """Return the damage of a segment that is past rebuilding. Unless `whole`, a large archive is not read."""
     with _blaming_the_file(), contextlib.closing(Archive(path, patience_s=0)) as archive:
         with archive.snapshot():
-            _check_schema(archive)
-            position = archive.state().position
-            archive.roster()
-            archive.settings()
-            with contextlib.suppress(*[OldBlockDamaged] * partial):
-                read_newest(archive)
-            if whole or path.stat().st_size <= _SMALL_BYTES:
-                _check_tables(archive)
-            names = (
-                []
-                if partial or not (whole or archive_bytes(archive) <= _SMALL_BYTES)
-                else catalogue_of(archive.blocks)
-            )
+            names = catalogue_of(archive.blocks) if whole or archive_bytes(archive) <= _SMALL_BYTES else {}
         # This can take hours, for which a snapshot would keep the write-ahead file growing.
-        for _, damage in damaged_segments(archive, names):
-            raise damage
+        return next((damage for _, damage in damaged_segments(archive, names)), None)
+
+
+def _check_own_file(path: Path, whole: bool, partial: bool) -> int:
+    """Unless `partial`, this includes the newest segments, without which no node can start."""
+    with _blaming_the_file(), contextlib.closing(Archive(path, patience_s=0)) as archive, archive.snapshot():
+        _check_schema(archive)
+        position = archive.state().position
+        archive.roster()
+        archive.settings()
+        with contextlib.suppress(*[OldBlockDamaged] * partial):
+            read_newest(archive)
+        if whole or path.stat().st_size <= _SMALL_BYTES:
+            _check_tables(archive)
         return position
 
 
@@ -68,6 +76,7 @@ def take_over(path: Path, *, whole: bool = False, partial: bool = False) -> int:
     """Like `check_archive`, for a node that is about to write it. `sqlite3.Error` and `OSError` may pass.
 
     With `whole`, what the write-ahead file holds is first written anew, which makes good a failed sync.
+    Without it, older segments are left to `find_lost_segment`, since a node can serve without them.
     """
     with _blaming_the_file(), naming_damage(), contextlib.closing(connect(path)) as db:
         if not all(os.access(each, os.W_OK) for each in (path.parent, *path.parent.glob(f"{path.name}*"))):
@@ -80,7 +89,9 @@ def take_over(path: Path, *, whole: bool = False, partial: bool = False) -> int:
             raise
         if whole and db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
             raise BlockingIOError("another program is reading it")
-    return check_archive(path, whole=whole, partial=partial)
+    return (
+        check_archive(path, whole=True, partial=partial) if whole else _check_own_file(path, whole, partial)
+    )
 
 
 def read_newest(archive: Archive) -> None:

@@ -10,13 +10,13 @@ import functools
 import logging
 import sqlite3
 import zlib
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from soundfix.model.errors import InputError
-from soundfix.store.database import error_code
+from soundfix.store.database import error_code, may_pass
 from soundfix.store.disk import sync_path
 from soundfix.store.log.interface import Entry, Trimmed, Unavailable, check_size
 
@@ -35,6 +35,16 @@ _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
 
 
+class LogDamaged(InputError):
+    """Some of the log's records cannot be read."""
+
+    def __init__(self, path: Path, position: int) -> None:
+        super().__init__(
+            f"the log {path} is damaged after position {position}. Move it away, which gives up only the "
+            "records that the archive had yet to take in"
+        )
+
+
 class SqliteLog:
     """Implements `Log`. `archived` is how far the node's archive reaches: a new log carries on from there."""
 
@@ -44,6 +54,8 @@ class SqliteLog:
         """The last position that has left it."""
         self.logged_bytes = 0
         """About what it held when it was opened, and all that has entered it since."""
+        self.copies_end_at: Callable[[], Iterable[int]] = tuple
+        """Where the archive and its spare end. To get past damage, the records up to either may go."""
         try:
             self._db = sqlite3.connect(path, check_same_thread=False)
             self._head = self._prepare(archived)
@@ -77,6 +89,15 @@ class SqliteLog:
 
     async def head(self) -> int:
         return self._head
+
+    async def has_all_after(self, position: int) -> bool:
+        """Reads every later record, to show that a copy of the archive at this position can catch up."""
+        head = self._head
+        with contextlib.suppress(Trimmed, LogDamaged):
+            while position < head:
+                position = (await self._in_thread(self._read, position))[-1][0]
+            return position <= self._head
+        return False
 
     async def trim(self, through: int) -> None:
         self._newest, through = [], min(through, self._head)
@@ -169,9 +190,20 @@ class SqliteLog:
         except sqlite3.DatabaseError as error:
             if error_code(error) != sqlite3.SQLITE_CORRUPT:
                 raise
-            self._rewrite_after(needs_after)
+            self._rewrite_most(needs_after)
             _logger.error("%s was damaged, and has been written anew: the disk may be failing", self._path)
             write()
+
+    def _rewrite_most(self, needs_after: int) -> None:
+        """Keeps as many records as can be read, and always those that the archive lacks."""
+        *ends, last = sorted({needs_after, *(end for end in self.copies_end_at() if end > needs_after)})
+        for through in ends:
+            try:
+                return self._rewrite_after(through)
+            except sqlite3.DatabaseError as error:
+                if error_code(error) != sqlite3.SQLITE_CORRUPT:
+                    raise
+        return self._rewrite_after(last)
 
     def _rewrite_after(self, through: int) -> None:
         """SQLite can neither free nor reuse a damaged page, so the later records move to a new file."""
@@ -209,13 +241,19 @@ class SqliteLog:
         batch: list[Entry] = []
         size = 0
         query = "SELECT position, crc, record FROM records WHERE position > ? ORDER BY position"
-        for position, crc, record in self._db.execute(query, (after,)):
-            if zlib.crc32(record) != crc:
-                raise InputError(f"the log {self._path} is damaged at position {position}")
-            batch.append((position, record))
-            size += len(record)
-            if size >= _READ_BYTES:
-                break
+        try:
+            for position, crc, record in self._db.execute(query, (after,)):
+                is_next = not batch or position == batch[-1][0] + 1
+                if not (is_next and isinstance(record, bytes) and zlib.crc32(record) == crc):
+                    raise LogDamaged(self._path, after + len(batch))
+                batch.append((position, record))
+                size += len(record)
+                if size >= _READ_BYTES:
+                    break
+        except sqlite3.DatabaseError as error:
+            if may_pass(error):
+                raise
+            raise LogDamaged(self._path, after + len(batch)) from error
         if not batch or batch[0][0] != after + 1:
             raise Trimmed(f"position {after + 1} has left the log")
         return batch
