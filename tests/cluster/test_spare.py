@@ -5,7 +5,9 @@ import contextlib
 import shutil
 import sqlite3
 import sys
+import time
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -16,6 +18,7 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.spare import Spare
 from soundfix.model.errors import InputError
+from soundfix.site.parts.checkpoint import Checkpoint
 from soundfix.store.archive.writer import ArchiveWriter
 from soundfix.store.log.rest import Rest
 from soundfix.store.log.sqlite import LogDamaged, SqliteLog
@@ -23,7 +26,7 @@ from soundfix.store.recovery.archive_files import ledger_after, read_state
 from soundfix.store.schema.records import encode_entry, encode_record
 from soundfix.store.segments.files import folder_of
 from tests.support.cluster.fetching import add_sealed_days
-from tests.support.cluster.folders import refusal, soundfix
+from tests.support.cluster.folders import refusal, soundfix, writing
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.retention import delete
 from tests.support.cluster.sites import eventually
@@ -331,8 +334,17 @@ def test_a_node_goes_on_though_one_patch_takes_the_logs_free_room_and_records_th
 
 def test_a_single_node_starts_past_a_lost_segment_and_rebuilds_an_archive_that_is_deleted_under_it(site):
     lay_out(site.folder, 1)
-    path = add_sealed_days(site.folder / "n1", range(9))
-    min(folder_of(path).glob("lines-*")).unlink()
+    with writing(site.folder / "n1") as store:
+        for day in range(9):
+            now_s = time.time() - (9 - day) * 86_400
+            store.submit(
+                [report(boot=day, seq=seq, time=now_s, kind="heartbeat") for seq in range(1200)], now_s
+            )
+            store.flush()
+        store.state.put_checkpoint(0, msgspec.msgpack.encode(Checkpoint(done_report_id=9 * 1200)))
+        store.flush()
+        store.writer.seal_all()
+    min(folder_of(path := site.folder / "n1" / ARCHIVE_FILE).glob("reports-*")).unlink()
     site.up()
     (node,) = site.nodes
     site.report(node)
