@@ -68,6 +68,12 @@ def test_a_backup_of_a_killed_site_has_all_that_it_acknowledged(killed, tmp_path
     assert len(history_of(tmp_path / "n1").settings) == COUNT
 
 
+def test_a_replica_that_the_settings_now_list_alone_does_not_show_that_a_backup_is_whole(killed, tmp_path):
+    (tmp_path / SETTINGS_FILE).write_text(render_settings(killed[1].nodes[:1]))
+    with pytest.raises(InputError, match="no longer lists the others"):
+        back_up(tmp_path, "n1", tmp_path / "backup")
+
+
 def test_only_the_voters_of_the_newest_log_show_that_a_backup_is_whole(tmp_path):
     async def run():
         async with replicas(tmp_path, spares=2, take_vote_after_s=1.0) as cluster:

@@ -26,7 +26,7 @@ from soundfix.cluster.backup.stopped import (
     voters_among,
 )
 from soundfix.cluster.files.carried import collect
-from soundfix.cluster.files.folder import InUse, locked
+from soundfix.cluster.files.folder import InUse, is_one_of_several, locked
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
     EMBEDDED_LOG_FILE,
@@ -197,10 +197,11 @@ def _rest_of_stopped(
         rest = rest_of_log(readable, voters)
     except UNREADABLE as error:
         return [], f"its log cannot be applied ({error})"
-    if settings is None and (folder / ETCD_FOLDER).exists():
+    if settings is None and (is_one_of_several(folder) or (folder / ETCD_FOLDER).exists()):
         return rest, f"it is one of several replicas, and --dir is not the folder with {SETTINGS_FILE}"
     if settings is None or settings.embedded:
-        return rest, None
+        is_shrunk = is_one_of_several(folder)
+        return rest, f"{SETTINGS_FILE} no longer lists the others of its site" if is_shrunk else None
     if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):
         return rest, "the site has been restored or recovered without that node"
     if has_last_word(voters):

@@ -99,6 +99,12 @@ def _try_lock(descriptor: int, kind: int) -> bool:
     return True
 
 
+def is_one_of_several(node_dir: Path) -> bool:
+    """Returns whether a folder last followed the log of several nodes, whatever the settings say now."""
+    has_marks = (node_dir / ETCD_FOLDER).exists() or (node_dir / SITE_FILE).exists()
+    return has_marks and not (node_dir / EMBEDDED_LOG_FILE).exists()
+
+
 class NodeFolder:
     """`archived` is never more than what the archive in the folder has synced. Lock the folder first."""
 
@@ -188,7 +194,7 @@ class NodeFolder:
     def check_log(self, name: str, *, alone: bool) -> None:
         """Raises InputError if its archive has followed the other kind of log, which has other records."""
         recover = f"stop every node, and run `soundfix recover --settings FILE --from-archive {name}`"
-        if alone and not self._has(EMBEDDED_LOG_FILE) and (self._has(ETCD_FOLDER) or self._has(SITE_FILE)):
+        if alone and is_one_of_several(self.path):
             raise InputError(
                 f"{self.path} is from a site of several nodes, and the others may have more. List them in "
                 f"the settings again. To go on alone and give up what only they have, {recover}"

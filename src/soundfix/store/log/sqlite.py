@@ -40,7 +40,7 @@ class LogDamaged(InputError):
 
     def __init__(self, path: Path, position: int) -> None:
         super().__init__(
-            f"the log {path} is damaged after position {position}. Move it away, which gives up only the "
+            f"the log {path} is damaged at position {position}. Move it away, which gives up only the "
             "records that the archive had yet to take in"
         )
 
@@ -245,7 +245,7 @@ class SqliteLog:
             for position, crc, record in self._db.execute(query, (after,)):
                 is_next = not batch or position == batch[-1][0] + 1
                 if not (is_next and isinstance(record, bytes) and zlib.crc32(record) == crc):
-                    raise LogDamaged(self._path, after + len(batch))
+                    raise LogDamaged(self._path, after + len(batch) + 1)
                 batch.append((position, record))
                 size += len(record)
                 if size >= _READ_BYTES:
@@ -253,7 +253,7 @@ class SqliteLog:
         except sqlite3.DatabaseError as error:
             if may_pass(error):
                 raise
-            raise LogDamaged(self._path, after + len(batch)) from error
+            raise LogDamaged(self._path, after + len(batch) + 1) from error
         if not batch or batch[0][0] != after + 1:
             raise Trimmed(f"position {after + 1} has left the log")
         return batch
