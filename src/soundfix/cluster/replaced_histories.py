@@ -11,13 +11,15 @@ import contextlib
 import functools
 import logging
 import sqlite3
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import aiohttp
 import msgspec
 
 from soundfix.cluster.backup.held_uplinks import held_reports
-from soundfix.cluster.backup.stopped import History, read_survivors
+from soundfix.cluster.backup.restore_notes import given_up_s
+from soundfix.cluster.backup.stopped import History, read_history, read_survivors
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import identity_of
@@ -29,6 +31,7 @@ from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.service import Service
 from soundfix.store.recovery.archive_files import RESTORED_POSITION
 from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import Setting
 
 DONE_FILE = "given-back"
 """Beside an archive that has nothing more to give."""
@@ -41,19 +44,19 @@ _DAMAGED = "some of this machine's reports cannot be read, so the site may lack 
 _logger = logging.getLogger(__name__)
 
 
-def owed_archives(node_dir: Path, site: int) -> dict[Path, float]:
+def owed_archives(node_dir: Path, site: int, site_settings: Mapping[str, Setting]) -> dict[Path, float]:
     """Return those that the folder has set aside for a later log, and has yet to give back. It blocks.
 
     Each comes with its `TheirChanges.since_s`.
-    A restore is a step back that the operator chose, so it is owed only what went on serving after it.
     """
     paths, owed = replaced_archives(node_dir), {}
     origins = [*(load_origin(path.parent) for path in paths), load_origin(node_dir)]
     for index, path in enumerate(paths, 1):
         histories = [] if path.with_name(DONE_FILE).exists() else read_survivors([path.parent])
         for history in histories:
-            if _is_real(history, site) and all(_is_owed(history, later) for later in origins[index:]):
-                owed[path] = max(map(_restored_s, origins[index:]))
+            since_s = _since_s(history, site_settings, origins[index:])
+            if _is_real(history, site) and (not since_s or history.state.active_s > since_s):
+                owed[path] = since_s
     return owed
 
 
@@ -101,7 +104,8 @@ async def hand_in(settings: Settings, node: NodeSettings) -> None:
                                 taker, copy := scratch.enter_context(folder.scratch_file())
                             )
                             stack.enter_context(scratch.pop_all())
-                        since_s = _restored_s(ready[taker.name].origin)
+                        site_settings = (await asyncio.to_thread(read_history, copy)).settings
+                        since_s = _since_s(history, site_settings, [ready[taker.name].origin])
                         handover = Handover(replaced_steps(history, copy, since_s, held))
                     await handover.finish(functools.partial(_send, peers, taker))
                     if handover.damage:
@@ -125,10 +129,9 @@ def _is_real(history: History, site: int) -> bool:
     return is_own and state.format >= _OLDEST_FORMAT and history.has_served()
 
 
-def _is_owed(history: History, later: Origin) -> bool:
-    return not _restored_s(later) or history.state.active_s > _restored_s(later)
-
-
-def _restored_s(origin: Origin) -> float:
-    """Return when a restore began this log, or 0 if a recovery did."""
-    return 0.0 if origin.base > RESTORED_POSITION else origin.begun_s
+def _since_s(history: History, site_settings: Mapping[str, Setting], later: Sequence[Origin]) -> float:
+    """Return until when restores have given a history up, or 0 if only recoveries have followed it."""
+    if (noted_s := given_up_s(history, site_settings)) is not None:
+        return noted_s
+    # A restore by a release up to 0.8.0 left no note, and shows only in the origin of its log.
+    return max((each.begun_s for each in later if each.base <= RESTORED_POSITION), default=0.0)

@@ -63,7 +63,9 @@ class Splits:
         if any(not path.with_name(DONE_FILE).exists() for path in replaced_archives(folder.path)):
             while not (service.ready and folder.site):
                 await asyncio.sleep(_LOOK_EVERY_S)
-            replaced = await asyncio.to_thread(owed_archives, folder.path, folder.site)
+            replaced = await asyncio.to_thread(
+                owed_archives, folder.path, folder.site, dict(service.settings)
+            )
             owed |= dict.fromkeys(replaced, "was replaced")
         while owed:
             for path, cause in list(owed.items()):

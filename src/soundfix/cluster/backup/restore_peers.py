@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from soundfix.cluster.backup.restore_notes import amend_note
 from soundfix.cluster.backup.restore_settings import last_history, lift_doubtful_limit, outlast_others
 from soundfix.cluster.backup.stopped import UNREADABLE, History, read_history, read_set_aside, read_survivors
 from soundfix.cluster.backup.told_records import later_records, pages_of
@@ -65,7 +66,12 @@ class FolderHistories:
                 if history is latest:
                     settings |= later_records(source, history, own)
             changed = [each for key, each in settings.items() if each != restored.settings.get(key)]
-            amend_restored(restored.path, changed, [each.state for each in (*last, *earlier)])
+            # A worker may still be following replicas that the restore does not wait for.
+            stopped = [each for histories in folders[: len(replicas) + 1] for each in histories]
+            note = amend_note(restored.settings, source, stopped, untried.given_s)
+            amend_restored(
+                restored.path, [*changed, *note.values()], [each.state for each in (*last, *earlier)]
+            )
         except UNREADABLE as error:
             raise OSError(f"cannot amend {self._folder / ARCHIVE_FILE}: {error}") from error
         if changed:
