@@ -20,6 +20,7 @@ import msgspec
 from soundfix.cluster.backup.encryption import decrypt_secrets
 from soundfix.cluster.backup.held_uplinks import find_doubted, hold_again, with_uplinks
 from soundfix.cluster.backup.later_changes import LaterChanges
+from soundfix.cluster.backup.restore_notes import note_restore
 from soundfix.cluster.backup.restore_settings import (
     Outlasting,
     has_lasting_admin,
@@ -55,6 +56,7 @@ from soundfix.cluster.files.origin import (
     load_origin,
     load_untried,
     machine_uptime,
+    replaced_archives,
 )
 from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
@@ -265,6 +267,10 @@ def restore(
             kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
         if purpose == "real" and (last := last_history(source, site.present, site.set_aside)):
             kept.settings.update(later_records(source, last, pages_of(last)))
+        is_undo = purpose == "real" and any(
+            backup.samefile(path) for each in site.folders for path in replaced_archives(each)
+        )
+        kept.settings.update(note_restore(source, site.present, time.time(), is_undo))
         survivors, held = [*site.present, *site.set_aside], carried if carried and carried.uplinks else None
         in_doubt = find_doubted(held, kept.settings, source, survivors) if held else set()
         whole = with_uplinks(source, held, kept.settings, in_doubt) if held else source
