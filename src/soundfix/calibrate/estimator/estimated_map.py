@@ -294,5 +294,5 @@ class EstimatedMap:
             link_delays=link_delays_of(receipts.runs),
             kept_sounds=sounds,
             sightings=sightings,
-            solutions=solutions_of(belief, doubts_m2, receipts.usual_delay_s, now_s),
+            solutions=solutions_of(belief, clocks, doubts_m2, receipts.usual_delay_s, now_s),
         )

@@ -7,22 +7,28 @@ import numpy as np
 from soundfix.calibrate.estimator.association import ellipse_covariance_m2
 from soundfix.calibrate.estimator.belief import HEIGHT, Belief, Sound
 from soundfix.model.arrays import Floats, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, ClockIndex
+from soundfix.model.report import REPORT
 from soundfix.model.sightings import SOLUTION
-from soundfix.model.tables import joined
+from soundfix.model.tables import joined, recast
 
 _SURPRISING_LOG_GAIN = 2.0
 _LEAST_HEARING_SHARE = 1 / 3
+_MISDATED_S = 0.5  # On a healthy site the two agree within 0.1 s. More is a step of clocks, or a slower link.
 
 
-def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s: float) -> Table:
-    """Return `Calibration.solutions`. `doubts_m2` is what no sound can show, by placement."""
-    options, tables = belief.options.schedule, [np.zeros(0, SOLUTION)]
+def solutions_of(
+    belief: Belief, clocks: Table, doubts_m2: Floats, usual_delay_s: float, now_s: float
+) -> Table:
+    """Return `Calibration.solutions`, given its clocks. `doubts_m2` is what no sound shows, by placement."""
+    options, tables, index = belief.options.schedule, [np.zeros(0, SOLUTION)], ClockIndex(clocks)
     for sound in belief.sounds[-options.most_solutions :]:
         direct = sound.direct
         # Until the locator has finished with a sound, its next line would replace the solution.
         is_due = options.solved_after_s < now_s - sound.last_s < options.solved_until_s
         if not is_due or sound.is_sampled or len(direct) < options.fewest_solved:
+            continue
+        if _is_misdated(direct, index, usual_delay_s):
             continue
         hearers = belief.rows_at(direct["array"], sound.time_s)
         if not _is_sole_reading(belief, sound, belief.placements[hearers]):
@@ -46,6 +52,17 @@ def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s:
                 )
                 tables.append(rows)
     return joined(*tables)
+
+
+def _is_misdated(direct: Table, clocks: ClockIndex, usual_delay_s: float) -> bool:
+    """Return whether the published clocks read most of a sound's reports otherwise than the estimator did.
+
+    A sound keeps its first time after its clocks prove to have stepped, since it still teaches the map. But
+    the feed finds an event by its reports' times, so a line must never be moved back there.
+    """
+    _, read_s = clocks.read(recast(direct, REPORT))
+    apart_s = np.abs(direct["array_time_s"] - direct["lead_s"] - usual_delay_s - read_s)
+    return bool((apart_s > _MISDATED_S).sum() > (apart_s <= _MISDATED_S).sum())
 
 
 def _is_sole_reading(belief: Belief, sound: Sound, hearers: Table) -> bool:
