@@ -3,5 +3,5 @@
 - **Found by:** A reading of the operator's tools (by a model).
 - **How it showed:** By reading: the `etcd/` of a node that had since become a worker counted toward the majority.
 - **Cause:** Every local folder with a Raft log was counted.
-- **Fix:** Only replicas' are.
-- **Test:** `test_the_logs_of_former_replicas_do_not_show_that_a_backup_is_whole` in `tests/cluster/test_stopped_replicas.py`.
+- **Fix:** Only those of the newest log's voters are. Counting the settings' replicas [was not enough](backup-trusts-replaced-replicas.md).
+- **Test:** `test_only_the_voters_of_the_newest_log_show_that_a_backup_is_whole` in `tests/cluster/test_stopped_replicas.py`.

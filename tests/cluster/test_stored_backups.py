@@ -1,6 +1,7 @@
 """Backups in a folder and in a real S3 server: resumed, pruned, mended, restored, and made on schedule."""
 
 import errno
+import io
 import itertools
 import json
 import multiprocessing
@@ -8,9 +9,12 @@ import os
 import shutil
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
+from botocore.awsrequest import AWSResponse
+from botocore.response import StreamingBody
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -25,7 +29,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.recovery.archive_files import count_reports, read_enclosure
 from tests.support.cluster.fetching import add_sealed_days
 from tests.support.cluster.folders import RESTORE_REAL, add_reports, invoke, refusal, soundfix
-from tests.support.cluster.s3 import KEY_ID, SECRET, Door, serving_s3
+from tests.support.cluster.s3 import BUCKET, KEY_ID, SECRET, Door, serving_s3
 from tests.support.cluster.sites import eventually
 from tests.support.store.histories import everything
 from tests.support.store.segments import fresh
@@ -175,6 +179,76 @@ def test_an_upload_that_is_cut_off_is_no_backup_and_goes_on_where_it_was(park):
         finally:
             sent += park.puts
     assert len(sent) > 6 and sorted(sent) == sorted(park.place.list(""))
+    park.assert_restores_whole()
+
+
+def test_a_restore_that_is_cut_off_after_every_piece_fetches_each_once(disk, tmp_path):
+    files = disk.files(key := disk.back_up())
+    pieces, get = [each for file in files.values() for each in file], disk.place.get
+    fetched, tries = [], []
+    assert max(map(len, files.values())) > 1
+
+    def get_one(wanted):
+        if wanted != key:
+            if len(fetched) == len(tries):
+                raise ConnectionError
+            fetched.append(wanted)
+        return get(wanted)
+
+    disk.place.get = get_one
+    for _ in pieces[1:]:
+        tries.append(None)
+        with pytest.raises(ConnectionError):
+            stored.fetch_backup(disk.place, None, tmp_path / "fetched")
+    tries.append(None)
+    _, backup = stored.fetch_backup(disk.place, None, tmp_path / "fetched")
+    assert fetched == pieces and backup.read_bytes() == b"".join(map(get, files[ARCHIVE_FILE]))
+
+
+def test_a_capped_upload_and_a_download_are_tried_again_after_a_passing_fault(s3, tmp_path):
+    lay_out(tmp_path, 1)
+    place, faults = schedule(tmp_path, **in_s3(s3), max_mbit_s=100), ["get", "put"]
+
+    def refuse(request, **_):
+        if "put" in faults:
+            faults.pop()
+            request.body.read(1000)
+            return AWSResponse(request.url, 503, {}, SimpleNamespace(stream=lambda: [b""]))
+        return None
+
+    def break_off(parsed, **_):
+        if faults and faults.pop():
+            parsed["Body"] = StreamingBody(io.BytesIO(parsed["Body"].read()[:10]), parsed["ContentLength"])
+
+    place._client.meta.events.register("before-send.s3.PutObject", refuse)
+    place._client.meta.events.register("after-call.s3.GetObject", break_off)
+    place.put("piece", data := os.urandom(50_000))
+    assert place.get("piece") == place.read_back("piece") == data and not faults
+
+
+def test_a_store_whose_listings_have_no_etags_takes_backups(s3, tmp_path):
+    def drop_etags(parsed, **_):
+        for each in parsed.get("Contents", ()):
+            del each["ETag"]
+
+    park = Park(tmp_path, in_s3(s3), s3.options)
+    park.place._client.meta.events.register("after-call.s3.ListObjectsV2", drop_etags)
+    park.back_up()
+    key = park.back_up()
+    assert {*park.puts} <= {key, *park.files(key)[ARCHIVE_FILE]}
+    park.assert_restores_whole()
+
+
+def test_a_bucket_with_versions_is_rid_of_the_backups_that_are_not_kept(s3, tmp_path):
+    s3.client.create_bucket(Bucket=(bucket := f"{BUCKET}-with-versions"))
+    s3.client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    park = Park(tmp_path, in_s3(s3) | {"to": f"s3://{bucket}"}, s3.options)
+    for _ in range(3):
+        add_reports(park.site / "n1", 1)
+        park.back_up(keep=1)
+    held = s3.client.list_object_versions(Bucket=bucket)
+    assert sorted(each["Key"] for each in held["Versions"]) == sorted(park.place.list(""))
+    assert len(manifests(park.place)) == 1
     park.assert_restores_whole()
 
 

@@ -6,6 +6,8 @@ Every call blocks. A failure is an `OSError` or an `InputError`, whose words nev
 import base64
 import contextlib
 import hashlib
+import logging
+import math
 import os
 import re
 import time
@@ -19,8 +21,11 @@ from soundfix.store.disk import replacing
 from soundfix.store.segments.files import make_folder
 
 _TIMEOUT_S = 60.0  # without progress
+_TRIES = 3
 _PACED_BYTES = 8192
 _SYSTEM_FOLDER = re.compile(r"lost\+found|\..*")  # Many disks have these, for root or for another user.
+
+_logger = logging.getLogger(__name__)
 
 
 class Listed(NamedTuple):
@@ -85,6 +90,21 @@ class Folder:
         (self._path / key).unlink(missing_ok=True)
 
 
+class _Paced:
+    """A stream that is read no faster than a rate. botocore rewinds it to send it again."""
+
+    def __init__(self, stream: Any, max_mbit_s: float) -> None:
+        self._stream, self._max_mbit_s = stream, max_mbit_s
+
+    def read(self, size: int = _PACED_BYTES) -> bytes:
+        chunk = bytes(self._stream.read(min(size, _PACED_BYTES)))
+        time.sleep(8e-6 * len(chunk) / self._max_mbit_s)
+        return chunk
+
+    def seek(self, offset: int) -> None:
+        self._stream.seek(offset)
+
+
 class Bucket:
     """Has the calls of `Folder`. It uses only the key that it is given, and looks for no other."""
 
@@ -96,11 +116,12 @@ class Bucket:
 
         self.url, self._max_mbit_s = settings.to.rstrip("/"), settings.max_mbit_s
         self._bucket, _, self._root = f"{self.url}/".removeprefix(S3).partition("/")
+        self._frees_versions = True
         key_id, secret = _read_credentials(settings.credentials_file)
         config = Config(
             connect_timeout=_TIMEOUT_S,
             read_timeout=_TIMEOUT_S,
-            retries={"mode": "standard", "total_max_attempts": 3},
+            retries={"mode": "standard", "total_max_attempts": _TRIES},
             defaults_mode="legacy",  # `auto` would ask for the instance's metadata.
             # Many stores lack the newer checksums, and all check Content-MD5.
             request_checksum_calculation="when_required",
@@ -116,19 +137,19 @@ class Bucket:
         paginator = self._client.get_paginator("list_objects_v2")
         with self._explaining():
             return {
-                each["Key"].removeprefix(self._root): Listed(each["LastModified"].timestamp(), each["ETag"])
+                each["Key"].removeprefix(self._root): Listed(
+                    each["LastModified"].timestamp(),
+                    each.get("ETag", f"{each['LastModified']} {each.get('Size')}"),  # Small stores have none.
+                )
                 for page in paginator.paginate(Bucket=self._bucket, Prefix=self._root + prefix)
                 for each in page.get("Contents", ())
             }
 
     def get(self, key: str) -> bytes:
-        with self._explaining():
-            return bytes(self._client.get_object(Bucket=self._bucket, Key=self._root + key)["Body"].read())
+        return self._download(key, None)
 
     def read_back(self, key: str) -> bytes:
-        with self._explaining():
-            body = self._client.get_object(Bucket=self._bucket, Key=self._root + key)["Body"]
-            return b"".join(self._paced(body))
+        return self._download(key, self._max_mbit_s)
 
     def put(self, key: str, data: bytes) -> None:
         md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
@@ -137,16 +158,43 @@ class Bucket:
 
     def delete(self, key: str) -> None:
         with self._explaining():
-            self._client.delete_object(Bucket=self._bucket, Key=self._root + key)
+            answer = self._client.delete_object(Bucket=self._bucket, Key=self._root + key)
+        if answer.get("DeleteMarker") and self._frees_versions:
+            try:
+                self._delete_versions(self._root + key, answer.get("VersionId"))
+            except OSError as error:  # A key may lack this right on purpose, in case it is stolen.
+                self._frees_versions = False
+                _logger.warning("%s, so it needs a rule that expires deleted backups' old versions", error)
+
+    def _delete_versions(self, key: str, marker: str | None) -> None:
+        """A bucket with versions only hides an object behind a marker. That goes last, or it would return."""
+        with self._explaining():
+            pages = self._client.get_paginator("list_object_versions").paginate(
+                Bucket=self._bucket, Prefix=key
+            )
+            found = [each for page in pages for each in page.get("Versions", ()) if each["Key"] == key]
+            if not (hidden := [each["VersionId"] for each in found if not each["IsLatest"]]):
+                raise OSError(f"{self.url} does not list an object's versions")
+            for version in filter(None, (*hidden, marker)):
+                self._client.delete_object(Bucket=self._bucket, Key=key, VersionId=version)
+
+    def _download(self, key: str, max_mbit_s: float | None) -> bytes:
+        """botocore tries a request again, but not an answer that breaks off."""
+        from botocore.exceptions import BotoCoreError
+
+        def request() -> Any:
+            body = self._client.get_object(Bucket=self._bucket, Key=self._root + key)["Body"]
+            return _Paced(body, max_mbit_s) if max_mbit_s else body
+
+        with self._explaining():
+            for _ in range(_TRIES - 1):
+                body = request()
+                with contextlib.suppress(BotoCoreError):
+                    return b"".join(iter(body.read, b""))
+            return b"".join(iter(request().read, b""))
 
     def _pace(self, request: Any, **_: object) -> None:
-        request.body = self._paced(request.body)
-
-    def _paced(self, body: Any) -> Iterator[bytes]:
-        while chunk := body.read(_PACED_BYTES):
-            if self._max_mbit_s:
-                time.sleep(8e-6 * len(chunk) / self._max_mbit_s)
-            yield chunk
+        request.body = _Paced(request.body, self._max_mbit_s or math.inf)
 
     @contextlib.contextmanager
     def _explaining(self) -> Iterator[None]:

@@ -13,14 +13,16 @@ Each history has a folder of its own, since a restore changes the floor of its c
 
 import bisect
 import contextlib
+import fcntl
 import hashlib
 import io
+import logging
 import os
 import re
 import shutil
 import sqlite3
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -37,7 +39,7 @@ from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.model.errors import InputError
 from soundfix.store.archive.checks import is_sqlite_file_sound
 from soundfix.store.archive.writer import remove_archive
-from soundfix.store.disk import replacing
+from soundfix.store.disk import OWNER_ONLY, holding_lock
 from soundfix.store.recovery.archive_files import read_catalogue, read_state
 from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
 from soundfix.store.schema.state import State
@@ -51,6 +53,8 @@ _PIECE = re.compile(r"pieces/(?:[0-9a-f]{64}|\.[0-9a-f]{64}\.partial)")
 _FAULTS = (OSError, InputError, ArchiveDamaged, sqlite3.Error)
 _ABANDONED_S = 86_400.0  # A younger piece that no manifest lists may belong to an upload that goes on.
 _READ_BACK_SHARE = 0.01  # However long the history, each piece has its turn within a hundred backups.
+
+_logger = logging.getLogger(__name__)
 
 
 class Manifest(msgspec.Struct):
@@ -111,6 +115,9 @@ def store_and_prune(
         ids = prune(place, key, ids, backups.keep)
     except _FAULTS as error:
         cause = str(error)
+    except Exception as error:
+        _logger.exception("the backup met an unforeseen error")
+        cause = repr(error)
     pipe.send(Outcome(stored, ids, cause, checked))
 
 
@@ -271,7 +278,7 @@ def prune(place: Place, newest: str, own_ids: Sequence[str], keep: int) -> list[
 def fetch_backup(place: Place, key: str | None, folder: Path) -> tuple[str, Path]:
     """Copy a backup, by default the newest, into a folder. Return its address and its SQLite file.
 
-    Whatever an earlier call has left there is used, if it is right.
+    Every piece that an earlier call has left there is used, if it is right.
     """
     names = _names(place.list(""))
     choices = "".join(f"\n  {place.url}/{each.key}" for each in names)
@@ -291,17 +298,30 @@ def fetch_backup(place: Place, key: str | None, folder: Path) -> tuple[str, Path
         raise unsound("it is damaged")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     segments, listed = make_folder(folder_of(backup := folder / "backup")), place.list(history)
-    for name, pieces in manifest.files.items():
-        if (path := segments / name if NAME.fullmatch(name) else backup).exists():
-            with path.open("rb") as earlier:
-                if [piece for piece, _ in _pieces_of(earlier)] == pieces:
-                    continue
-        with replacing(path) as file:
-            for piece in pieces:
-                if history + piece not in listed or _name_of(data := place.get(history + piece)) != piece:
-                    raise unsound(f"{history}{piece} is missing or damaged")
-                file.write(data)
+
+    def fetch(piece: str) -> bytes:
+        if history + piece not in listed or _name_of(data := place.get(history + piece)) != piece:
+            raise unsound(f"{history}{piece} is missing or damaged")
+        return data
+
+    with holding_lock(folder, fcntl.LOCK_EX):
+        for name, pieces in manifest.files.items():
+            _complete(segments / name if NAME.fullmatch(name) else backup, pieces, fetch)
     return f"{place.url}/{key}", backup
+
+
+def _complete(path: Path, pieces: Sequence[str], fetch: Callable[[str], bytes]) -> None:
+    """Keep as many of a file's first pieces as are right, and add the rest."""
+    path.touch(OWNER_ONLY)
+    with path.open("r+b") as file:
+        num_kept = size = 0
+        for wanted, (piece, data) in zip(pieces, _pieces_of(file), strict=False):
+            if piece != wanted:
+                break
+            num_kept, size = num_kept + 1, size + len(data)
+        file.truncate(file.seek(size))
+        for piece in pieces[num_kept:]:
+            file.write(fetch(piece))
 
 
 def _names(listed: Mapping[str, Listed]) -> list[_Name]:
