@@ -132,6 +132,24 @@ groups:
         annotations:
           summary: "Alerts are not reaching {{ $labels.name }}. The leader's log says why."
 
+      - alert: SoundfixAlertsLate
+        expr: max by (name) (soundfix_alerts_oldest_owed_seconds) > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            An alert for {{ $labels.name }} has waited {{ $value | humanizeDuration }}. Make the tool answer
+            sooner, or narrow its `sections` or `kinds`.
+
+      - alert: SoundfixFeedClientsBehind
+        expr: soundfix_feed_oldest_stream_seconds > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            A feed client of {{ $labels.instance }} has waited {{ $value | humanizeDuration }} for its lines.
+            Spread the clients over more nodes, or narrow their filters.
+
       - alert: SoundfixBackupFailing
         expr: max(soundfix_backup_failing) == 1
         for: 1h

@@ -66,7 +66,7 @@ def test_a_tool_that_hangs_holds_up_no_other_and_a_new_leader_makes_no_duplicate
         wait_for(lambda: site.counts() == (1, 1, 1, 2))
         _, later = node.publish(node.line(540, 500, revises=shot), node.line(100, 100))
         wait_for(lambda: len(site.second.by_id) == 3)
-        assert count(node, "first", "opened") is None
+        assert count(node, "first", "opened") == 0
     site.first.answering.set()
     site.ranger.answering.set()
     with site.node() as node:

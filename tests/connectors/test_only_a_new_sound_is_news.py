@@ -264,7 +264,7 @@ def test_a_table_does_not_retract_what_another_table_of_the_same_tool_takes(site
         until_served(node)
         (cut,) = node.publish(node.line(revises=cut, kind="chainsaw", sort="lasting"))
         until_served(node)
-        assert (site.event["state"], count(node, "first", "retracted")) == ("new", None)
+        assert (site.event["state"], count(node, "first", "retracted")) == ("new", 0)
         node.publish(*(node.line(revises=each, status="retracted") for each in (saw, cut)))
         until_served(node)
     assert site.event["state"] == "resolved"

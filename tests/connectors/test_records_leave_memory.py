@@ -50,7 +50,7 @@ def test_an_old_incident_is_corrected_but_neither_doubled_nor_overwritten(site, 
         adopt(node, right)
         until_corrected(node)
         until_none_is_in_memory(node, outboxes)
-        assert (count(node, "first", "opened"), count(node, "first", "updated")) == (None, 12)
+        assert (count(node, "first", "opened"), count(node, "first", "updated")) == (0, 12)
     assert [event["location"]["latitude"] for event in site.ranger.all] == [right.degrees(400 + 600j)[0]] * 12
     assert [event["title"] for event in site.ranger.all].count(TITLE) == 1
 

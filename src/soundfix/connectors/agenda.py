@@ -20,6 +20,7 @@ class Rank(IntEnum):
 
 
 _Entry = tuple[float, Rank]
+_Heap = list[tuple[tuple[float, ...], _Entry, str]]
 
 
 class Agenda:
@@ -28,9 +29,13 @@ class Agenda:
     def __init__(self) -> None:
         self._entries: dict[str, _Entry] = {}
         self._waiting: list[tuple[_Entry, str]] = []
-        self._shots: list[tuple[tuple[float, ...], _Entry, str]] = []
-        self._openings: list[tuple[tuple[float, ...], _Entry, str]] = []
-        self._amendments: list[tuple[tuple[float, ...], _Entry, str]] = []
+        self._shots: _Heap = []
+        self._openings: _Heap = []
+        self._corrections: _Heap = []
+        """With the retractions."""
+        self._updates: _Heap = []
+        """With what is old."""
+        self._is_openings_turn = True
 
     def __contains__(self, name: str) -> bool:
         return name in self._entries
@@ -44,10 +49,10 @@ class Agenda:
             heapq.heappush(self._waiting, (entry, name))
 
     def take(self, now_s: float, limit: int, extra_shots: int = 0) -> list[str]:
-        """Remove and return incidents that are due: `limit` of any rank, and so many new gunshots besides.
+        """Remove and return incidents that are due: so many new gunshots, and `limit` of any rank besides.
 
-        Openings go first, and the newest first, ahead of any backlog. But half of the places are kept for
-        what would put the tool right.
+        Every other place is for an opening, the newest first, so that it passes any backlog. The places
+        between are for a retraction or correction, then for a new gunshot, and only then for an update.
         """
         while self._waiting and self._waiting[0][0][0] <= now_s:
             entry, name = heapq.heappop(self._waiting)
@@ -55,18 +60,30 @@ class Agenda:
                 heap = self._shots if entry[1] == Rank.SHOT else self._openings
                 heapq.heappush(heap, ((-number_of(name),), entry, name))
             else:
-                heapq.heappush(self._amendments, ((entry[1], entry[0], -number_of(name)), entry, name))
-        shots: list[str] = []
-        others: list[str] = []
-        for heap, names, most in (
-            (self._amendments, others, limit // 2),
-            (self._shots, shots, limit + extra_shots),
-            (self._openings, others, limit),
-            (self._amendments, others, limit),
-        ):
-            while heap and len(shots) + len(others) < most:
+                heap = self._corrections if entry[1] <= Rank.CORRECTION else self._updates
+                heapq.heappush(heap, ((entry[1], entry[0], -number_of(name)), entry, name))
+        taken: list[tuple[Rank, str]] = []
+        while len(taken) < extra_shots and (shot := self._pop(self._shots)):
+            taken.append(shot)
+        for _ in range(limit):
+            # The turn outlasts the call, since a busy tool has room for only one at a time.
+            if self._is_openings_turn:
+                found = self._pop(self._shots, self._openings, self._corrections, self._updates)
+            else:
+                found = self._pop(self._corrections, self._shots, self._updates, self._openings)
+            if not found:
+                self._is_openings_turn = True
+                break
+            self._is_openings_turn = not self._is_openings_turn
+            taken.append(found)
+        return [name for _, name in sorted(taken, key=lambda each: each[0] != Rank.SHOT)]
+
+    def _pop(self, *heaps: _Heap) -> tuple[Rank, str] | None:
+        """Remove the first incident of the first of these that has one."""
+        for heap in heaps:
+            while heap:
                 _, entry, name = heapq.heappop(heap)
                 if self._entries.get(name) is entry:
                     del self._entries[name]
-                    names.append(name)
-        return shots + others
+                    return entry[1], name
+        return None

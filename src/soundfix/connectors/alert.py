@@ -193,6 +193,8 @@ class Traits:
     """Each message rings a phone, so only a change of where to go is worth another."""
     at_once: int = 8
     """So many calls to it may be open, besides those for new gunshots."""
+    extra_shots: int = 4
+    """So many more may be open for new gunshots, which need them only while the tool is slow."""
 
 
 class Tool(Protocol):

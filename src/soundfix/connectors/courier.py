@@ -13,18 +13,20 @@ from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import NoReturn
 
 import msgspec
-from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.backup.told_records import LATE_PREFIX, ToldPage
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.tasks import Tasks, task_group
+from soundfix.connectors.ages import BEHIND_S, rough_age
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Notice, Undelivered, is_refusal
+from soundfix.connectors.alert_metrics import AlertMetrics
+from soundfix.connectors.arrivals import Arrivals
 from soundfix.connectors.floods import PERIOD_S, SHOWN_S, Flood
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX, RESTORED_KEY
-from soundfix.connectors.sections import Section, area_round, box_of
+from soundfix.connectors.sections import Section, area_round
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records, ShownFlood, digest_of, lost_records, page_of, pages_of
 from soundfix.model.location import MayBe
@@ -32,13 +34,12 @@ from soundfix.site.feed.doubts import VAGUE_M
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.ledger.settings import VALUE_PREFIX
 from soundfix.store.queries.atlas import have_tied_frames_changed
-from soundfix.store.queries.types import MAX_PAGE, Query
 from soundfix.store.schema.state import PAGE_PREFIX
 
 PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)
 _LOOK_EVERY_S = 0.05
-_EXTRA_SHOTS = 4  # So many calls for new gunshots may be opened while the usual ones are all slow.
+_BEHIND = "Alerts are late for"
 # A round reads its incidents and stores their records once. It grows while sending them takes less
 # than that did, or less than this.
 _QUICK_S = 0.25
@@ -65,14 +66,6 @@ _FEW_FOLDED = 40
 _MOST_FLOODS_SHOWN = 50  # The place must fit one value of the log, even if the tool takes no ending.
 
 _logger = logging.getLogger(__name__)
-
-
-class AlertMetrics:
-    """Shared by a node's couriers."""
-
-    def __init__(self, registry: CollectorRegistry) -> None:
-        self.alerts = Counter("soundfix_alerts", "Alerts to tools", ["name", "outcome"], registry=registry)
-        self.owed = Gauge("soundfix_alerts_owed", "Incidents waiting for a tool", ["name"], registry=registry)
 
 
 class Shelf:
@@ -151,7 +144,8 @@ class Courier:
         self._service, self._destination, self._shelf = service, destination, Shelf(service, key)
         self._metrics, self._locale = metrics, locale
         self._round_size = self._at_once = destination.tool.traits.at_once
-        self._calls, self._extra_calls = asyncio.Semaphore(self._at_once), asyncio.Semaphore(_EXTRA_SHOTS)
+        self._most_extra = destination.tool.traits.extra_shots
+        self._calls, self._extra_calls = asyncio.Semaphore(self._at_once), asyncio.Semaphore(self._most_extra)
         self._sending: dict[str, asyncio.Semaphore] = {}
         """The incidents that have an alert on its way, each with the calls of which it takes one."""
         self._rest_until_s = self._left_alone_until_s = 0.0
@@ -160,6 +154,7 @@ class Courier:
         self._trouble, self._failing_key = "", FAILING_PREFIX + key
         self._failure: bytes | None = None
         """Why the last alert did not arrive, if none has since."""
+        self._shared_problem: bytes | None = None
 
     async def run(self) -> NoReturn:
         """Work until cancelled."""
@@ -171,6 +166,7 @@ class Courier:
                     await asyncio.sleep(_REST_AFTER_FAILURE_S)
         finally:
             self._metrics.owed.labels(self._destination.names[0]).set(0)
+            self._metrics.oldest.labels(self._destination.names[0]).set(0)
             for table in self._destination.tables:
                 await table.tool.aclose()
 
@@ -182,7 +178,8 @@ class Courier:
             place.correcting = True
             await service.put_value(RESTORED_KEY, b"%d" % place.restored_s)
         was_correcting, outbox = place.correcting, Outbox(place, records, destination.tool.traits)
-        self._failure, self._sending = await service.get_value(self._failing_key), {}
+        self._shared_problem = shared = await service.get_value(self._failing_key)
+        self._failure, self._sending = None if shared and shared.startswith(_BEHIND.encode()) else shared, {}
         flood = Flood(outbox, service.now_s())
         if was_correcting:
             outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
@@ -191,7 +188,8 @@ class Courier:
             await self._keep_sending(outbox, flood, tasks)
 
     async def _keep_sending(self, outbox: Outbox, flood: Flood, tasks: Tasks) -> NoReturn:
-        service, destination, shared_failure = self._service, self._destination, self._failure
+        service, destination = self._service, self._destination
+        arrivals: Arrivals | None = None
         place, records = outbox.place, outbox.records
         most_pages, may_have_late = 2 * _KEPT_PAGES, True
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
@@ -204,15 +202,21 @@ class Courier:
             if epoch != service.epoch:
                 epoch, has_moved = await service.restated_since(outbox.place.epoch, area_round(sections))
                 if has_moved:
-                    if sections:
-                        await self._look_for_arrivals(outbox, sections)
+                    if bool(sections) and await service.epochs.read(have_tied_frames_changed, place.epoch):
+                        if arrivals:
+                            arrivals.cancel()
+                        place.seeks_arrivals, arrivals = True, None
                     outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
                     outbox.correct(epoch)
             if outbox.wants_pages:
                 outbox.correct_also(await self._shelf.read(records, outbox.unread_pages[-_READ_AT_ONCE:]))
                 del outbox.unread_pages[-_READ_AT_ONCE:]
-            room = max(self._at_once - len(self._sending), 0) if self._sending else self._round_size
-            num_extra = _EXTRA_SHOTS - [*self._sending.values()].count(self._extra_calls)
+            if is_seeking := place.seeks_arrivals and sections:
+                arrivals = arrivals or Arrivals(service, tasks, sections, tuple(place.since))
+                await self._take_arrivals(outbox, arrivals)
+            num_usual = [*self._sending.values()].count(self._calls)
+            room = max(self._at_once - num_usual, 0) if self._sending else self._round_size
+            num_extra = self._most_extra - (len(self._sending) - num_usual)
             is_resting = time.monotonic() < self._rest_until_s
             due = [] if is_resting else outbox.due(service.now_s(), room, num_extra if self._sending else 0)
             if due and (sending := await self._begin_round(outbox, flood, due, epoch, room)):
@@ -226,9 +230,10 @@ class Courier:
                 if records.num_pages > most_pages or not len(outbox):
                     outbox.release(_KEPT_PAGES, service.now_s() - PERIOD_S)
                     most_pages = records.num_pages + _KEPT_PAGES
-                if (failure := self._failure if len(outbox) else None) != shared_failure:
-                    await service.put_value(self._failing_key, shared_failure := failure)
-            if due or has_read or len(outbox) or outbox.unread_pages or has_changed:
+                if (problem := self._problem(outbox)) != self._shared_problem:
+                    await service.put_value(self._failing_key, problem)
+                    self._shared_problem = problem
+            if due or has_read or len(outbox) or outbox.unread_pages or has_changed or is_seeking:
                 await asyncio.sleep(0 if due or (has_read and self._is_behind(place)) else _LOOK_EVERY_S)
             else:
                 await service.rest.sleep(_LOOK_EVERY_S)
@@ -246,9 +251,7 @@ class Courier:
         left = [*(await service.get_values(f"{flag}/")).items()][:_STORED_AT_ONCE]
         for _, value in left:
             page = msgspec.msgpack.decode(value, type=ToldPage)
-            fetched = await self._shelf.read(outbox.records, [page.number])
-            if outbox.unread_pages:
-                outbox.correct_also(fetched)
+            await self._read_pages(outbox, [page.number])
             outbox.take_lost(lost_records(page.data, page.gaps))
         if left:
             await self._store(outbox)
@@ -260,25 +263,38 @@ class Courier:
         place, began = outbox.place, outbox.place.cursor
         for _ in range(_PAGES_A_ROUND):
             lines = await self._service.lines_after(place.cursor, _PAGE_LINES - place.cursor % _PAGE_LINES)
-            fetched = await self._shelf.read(outbox.records, pages_of(lines.revisions.heads["incident"]))
-            if outbox.unread_pages:
-                outbox.correct_also(fetched)
+            await self._read_pages(outbox, pages_of(lines.revisions.heads["incident"]))
             outbox.read_stretch(lines, self._service.now_s(), sections)
             if not self._is_behind(place):
                 break
             await asyncio.sleep(0)  # The live feed comes first.
         return place.cursor != began
 
-    async def _look_for_arrivals(self, outbox: Outbox, sections: Sequence[Section]) -> None:
-        """Make records for the newest sounds that were published far away, but that new ties put here."""
-        service, kinds = self._service, tuple(outbox.place.since)
-        if not await service.epochs.read(have_tied_frames_changed, outbox.place.epoch):
-            return
-        since_s = service.now_s() - RECENT_S
-        query = Query(since_s=since_s, kinds=kinds, bbox=box_of(sections), newest_first=True, limit=MAX_PAGE)
-        lines = [line for line in (await service.events(query)).items if line.location.as_published]
-        await self._shelf.read(outbox.records, {page_of(line.location.incident or "") for line in lines})
-        outbox.read_restated(lines, service.now_s())
+    async def _take_arrivals(self, outbox: Outbox, arrivals: Arrivals) -> None:
+        """Make records for some sounds that were published far away, but that new ties put here."""
+        lines = arrivals.take(outbox.place.cursor)
+        await self._read_pages(outbox, {page_of(line.location.incident or "") for line in lines})
+        outbox.read_restated(lines, self._service.now_s())
+        outbox.place.seeks_arrivals = not arrivals.has_ended
+
+    async def _read_pages(self, outbox: Outbox, pages: Iterable[int]) -> None:
+        """A correction that is under way would not read these pages again, so it takes their records now."""
+        fetched = await self._shelf.read(outbox.records, pages)
+        if outbox.unread_pages:
+            outbox.correct_also(fetched)
+
+    def _problem(self, outbox: Outbox) -> bytes | None:
+        """Measure the oldest wait, and return what the operator should know of this tool, if anything."""
+        name, wait_s = self._destination.names[0], outbox.oldest_wait_s(self._service.now_s())
+        self._metrics.oldest.labels(name).set(wait_s)
+        if self._failure and len(outbox):
+            return self._failure
+        if wait_s < BEHIND_S:
+            return None
+        return (
+            f"{_BEHIND} {name}: the oldest has waited over {rough_age(wait_s)}. "
+            "Make the tool answer sooner, or narrow its `sections` or `kinds`"
+        ).encode()
 
     def _is_behind(self, place: Place) -> bool:
         return self._service.cursor // _PAGE_LINES > place.cursor // _PAGE_LINES

@@ -12,7 +12,8 @@ import msgspec
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.tasks import keep_running, task_group
-from soundfix.connectors.courier import PLACE_PREFIX, AlertMetrics, Courier, Shelf
+from soundfix.connectors.alert_metrics import AlertMetrics
+from soundfix.connectors.courier import PLACE_PREFIX, Courier, Shelf
 from soundfix.connectors.inheritance import OLD_PREFIX, OldPlace, inherit
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.notices import Notifier
@@ -38,7 +39,7 @@ class Dispatch:
         self._locale, self._backup_days = locale, backup_days
         self._signs: list[Sign] = []
         self._looked = asyncio.Condition()
-        self._metrics = AlertMetrics(service.registry)
+        self._metrics = AlertMetrics(service.registry, destinations)
 
     async def run(self) -> None:
         """Work until cancelled."""

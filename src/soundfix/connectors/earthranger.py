@@ -15,7 +15,7 @@ from soundfix.cluster.files.settings import EarthRangerSettings
 from soundfix.connectors.access import renewable_secret
 from soundfix.connectors.alert import Alert, Area, Memo, Notice, Traits, Undelivered
 from soundfix.connectors.earthranger_edits import Event, Wish, Written
-from soundfix.connectors.http import Answer, HttpTool
+from soundfix.connectors.http import EXTRA_SHOTS, Answer, HttpTool
 from soundfix.formats.times import format_time
 from soundfix.site.feed.incidents import Incident
 
@@ -51,7 +51,7 @@ def event_id(incident: str) -> uuid.UUID:
 class EarthRangerTool(HttpTool):
     """One EarthRanger site."""
 
-    traits = Traits(last_write_wins=True)
+    traits = Traits(last_write_wins=True, extra_shots=EXTRA_SHOTS)
 
     def __init__(self, settings: EarthRangerSettings) -> None:
         super().__init__(settings)

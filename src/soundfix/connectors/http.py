@@ -17,6 +17,8 @@ from soundfix.store.log.resolver import Resolver
 _MAX_ANSWER_BYTES = 8 << 20
 _QUOTED_CHARACTERS = 200
 MAX_REST_S = 300
+EXTRA_SHOTS = 32
+"""A web server takes many calls at once. So many carry 20 gunshots a second if each call takes 1.5 s."""
 
 
 @dataclass(frozen=True, slots=True)

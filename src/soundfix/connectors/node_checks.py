@@ -1,4 +1,4 @@
-"""What only a node itself can see going wrong: its disk, certificates, brokers, backups and processes.
+"""What only a node itself can see going wrong: its disk, certificates, brokers, backups, processes and feed.
 
 Each node shares what it finds through the log, so that any node can tell the operator.
 """
@@ -19,6 +19,7 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.files.tls import lifetime_s, server_context
 from soundfix.cluster.service import Service
+from soundfix.connectors.ages import BEHIND_S, rough_age
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 
@@ -57,21 +58,26 @@ class NodeChecks:
     ) -> None:
         self._settings, self._node, self._silent_brokers = settings, node, silent_brokers
 
-    async def keep_checking(self, service: Service) -> None:
-        """Work until cancelled."""
+    async def keep_checking(self, service: Service, oldest_stream_s: Callable[[], float]) -> None:
+        """Work until cancelled. `oldest_stream_s` gives how far behind the node has left a feed stream."""
         while True:
             await asyncio.sleep(_CHECK_EVERY_S)
             with contextlib.suppress(Unavailable):
                 if service.ready:
-                    await self._share(service)
+                    await self._share(service, oldest_stream_s())
 
-    async def _share(self, service: Service) -> None:
+    async def _share(self, service: Service, stream_s: float) -> None:
         key = PREFIX + service.name
         value = service.known_values(key).get(key)
         old = msgspec.msgpack.decode(value, type=Findings) if value else Findings(service.now_s())
         backup_s, problems = await asyncio.to_thread(self._check)
         for name in self._silent_brokers():
             problems[_BROKER + name] = f"{service.name} is not connected to the broker {name}"
+        if stream_s >= BEHIND_S:
+            problems["streams"] = (
+                f"Feed clients of {service.name} are behind: the oldest has waited over "
+                f"{rough_age(stream_s)} for its lines. Spread them over more nodes, or narrow their filters"
+            )
         crashes = {
             worker: last
             for worker, last in (old.crashes | service.crashes).items()

@@ -78,6 +78,8 @@ class Outbox:
         self._resting: set[str] = set()
         """Those that have failed only while the tool took nothing. They are due as soon as it is back."""
         self._drafts: dict[str, _Draft] = {}
+        self._due_s: dict[str, float] = {}
+        """Since when each incident should have been sent, until it has been. Old ones are left out."""
         self._num_delivered = 0
         self._inherited = [name for name, told in records.items() if told.owed or told.check_s]
         """What a predecessor left to do, and is not on the agenda yet, oldest first."""
@@ -86,6 +88,10 @@ class Outbox:
 
     def __len__(self) -> int:
         return len(self._owed) + len(self._correcting)
+
+    def oldest_wait_s(self, now_s: float) -> float:
+        """Return how long the alert that has been due the longest has waited."""
+        return max(now_s - min(self._due_s.values(), default=now_s), 0.0)
 
     @property
     def place(self) -> Place:
@@ -131,6 +137,8 @@ class Outbox:
             for at in (new, *line.earlier[-1:]):
                 if told := self.records.get(at.incident or ""):
                     self._owe_line(at.incident or "", told, self._is_same_sound(at, new), now_s)
+                    if not told.sent:
+                        self._note_due(at.incident or "", new.published)  # The line may have been read late.
 
     def read_restated(self, lines: Iterable[Line], now_s: float) -> None:
         """Take events' newest lines, which `read_stretch` may have passed over as too far away."""
@@ -201,11 +209,16 @@ class Outbox:
             return
         told = self.records[name]
         rank = Rank.OPENING if rank == Rank.UPDATE and not told.opened else rank
+        if rank != Rank.OLD:
+            self._note_due(name, due_s)
         if failures := self._failures.get(name):
             due_s = max(due_s, failures.retry_s)
         elif rank == Rank.OPENING and is_shot(told.kind) and due_s < told.heard_s + NEW_S:
             rank = Rank.SHOT
         self._agenda.add(name, due_s, rank)
+
+    def _note_due(self, name: str, due_s: float) -> None:
+        self._due_s[name] = min(due_s, self._due_s.get(name, due_s))
 
     def correct(self, epoch: int) -> None:
         """This epoch may have moved any incident, or changed whether it is tied, with no line on the feed."""
@@ -239,7 +252,9 @@ class Outbox:
         """Return the incidents to look at now. Each must then go to `draft`, `pass_over` or `put_back`."""
         for _ in range(min(len(self._inherited), _SCHEDULED_AT_ONCE)):
             if (told := self.records[name := self._inherited.pop()]).owed:
-                self._schedule(name, now_s, Rank.UPDATE)
+                self.put_back(name, now_s)
+                if not (told.opened or told.declined_by or told.last_event):
+                    self._note_due(name, told.heard_s)
             elif told.check_s:
                 self._schedule(name, told.check_s, Rank.OLD)
         for _ in range(min(len(self._unscheduled), _SCHEDULED_AT_ONCE)):
@@ -257,7 +272,8 @@ class Outbox:
 
     def put_back(self, name: str, due_s: float) -> None:
         """An incident that is due cannot be decided on before this time."""
-        self._schedule(name, due_s, Rank.UPDATE)
+        # Why it was due is not known, so one that the tool has keeps the share of a retraction.
+        self._schedule(name, due_s, Rank.CORRECTION if self.records[name].opened else Rank.OPENING)
 
     def pass_over(self, incident: Incident, *, for_good: bool = False) -> None:
         """Do not open an incident now, or with `for_good`, not until it gains a sound."""
@@ -308,6 +324,7 @@ class Outbox:
         is_routine = told.shown and told.shown.status == new.status == "located" and not told.unanswered
         is_urgent = name in self._correcting or 0 < told.check_s <= now_s
         if is_routine and not is_urgent and now_s < _next_update_s(told):
+            self._due_s.pop(name, None)
             self._owe(name, _next_update_s(told), Rank.UPDATE)
             return None
         failures = self._failures.get(name)
@@ -387,6 +404,8 @@ class Outbox:
         if not failures.num_singled_out:
             self._resting.add(name)
         rank = Rank.RETRACTION if alert.news == "retracted" else Rank.UPDATE
+        if alert.news == "updated" and alert.no_news:
+            rank = Rank.CORRECTION
         self._schedule(name, failures.rest_until_s, rank)
         if draft.again:
             self._schedule(name, *draft.again)
@@ -405,6 +424,7 @@ class Outbox:
         self._owed.discard(name)
         self._correcting.discard(name)
         self._failures.pop(name, None)
+        self._due_s.pop(name, None)
         if told.check_s:
             self._agenda.add(name, told.check_s, Rank.OLD)
 

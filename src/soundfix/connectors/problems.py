@@ -24,7 +24,7 @@ from soundfix.store.ledger.settings import Token
 from soundfix.store.queries.types import Box
 
 FAILING_PREFIX = "failing/"
-"""With the key of a tool's place, the value that says why alerts do not reach it, while that is so."""
+"""With the key of a tool's place, the value that says that its alerts fail or are late, while that is so."""
 PING_FAILING_KEY = FAILING_PREFIX + "ping"
 """The same for the monitor at `site.ping_url`."""
 RESTORED_KEY = "alerts-restored"

@@ -69,6 +69,8 @@ class Place(msgspec.Struct, kw_only=True):
     restored_s: float = 0.0
     """The cursor that the last restore jumped to, and when that was noticed. The records went back with the
     backup, so the tool may since have been told anything of an incident that was last sent before then."""
+    seeks_arrivals: bool = False
+    """Whether history is still to be searched for sounds that new ties have put in the tool's sections."""
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):

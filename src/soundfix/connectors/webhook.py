@@ -11,7 +11,7 @@ from soundfix.cluster.files.settings import WebhookSettings
 from soundfix.cluster.files.tls import Renewable
 from soundfix.connectors.access import read_secret
 from soundfix.connectors.alert import Alert, Memo, Notice, Traits, Undelivered
-from soundfix.connectors.http import MAX_REST_S, HttpTool
+from soundfix.connectors.http import EXTRA_SHOTS, MAX_REST_S, HttpTool
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.site.feed.incidents import Incident
@@ -23,7 +23,7 @@ _GONE = 410
 class WebhookTool(HttpTool):
     """One endpoint."""
 
-    traits = Traits(drops_repeats=True)
+    traits = Traits(drops_repeats=True, extra_shots=EXTRA_SHOTS)
 
     def __init__(self, settings: WebhookSettings) -> None:
         super().__init__(settings)

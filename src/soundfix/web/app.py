@@ -134,7 +134,8 @@ async def _store_uplinks(receivers: Radios, app: web.Application) -> AsyncIterat
 
 
 async def _keep_checking(checks: NodeChecks, app: web.Application) -> AsyncIterator[None]:
-    async with running(keep_running(functools.partial(checks.keep_checking, app[SERVICE]))):
+    check = functools.partial(checks.keep_checking, app[SERVICE], app[feed.HUB].oldest_stream_s)
+    async with running(keep_running(check)):
         yield
 
 

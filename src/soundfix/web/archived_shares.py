@@ -67,15 +67,17 @@ class ArchivedShares:
         after, last = self._service.feed.archived_span(cursor, _PAGE_LINES)
         stop = max(last, cursor + 1)
         wishes = {answer: wish for answer, wish in self._wishes.items() if cursor <= wish.after < stop}
+        distinct = list(set(wishes.values()))  # A crowd with one filter holds one copy.
         try:
-            shares = await self._service.feed.replay(_shares_between, after, last, list(wishes.values()))
+            found = await self._service.feed.replay(_shares_between, after, last, distinct)
         except Exception as error:  # Each client's own task raises it again.
             for answer in (each for each in wishes if not each.done()):
                 answer.set_exception(error)
             return
-        for answer, lines in zip(wishes, shares, strict=True):
+        shares = dict(zip(distinct, found, strict=True))
+        for answer, wish in wishes.items():
             if not answer.done():
-                answer.set_result(Share(lines, last))
+                answer.set_result(Share(shares[wish], last))
 
 
 def _shares_between(archive: Archive, after: int, last: int, wishes: list[_Wish]) -> list[PackedLines]:

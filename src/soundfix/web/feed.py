@@ -18,6 +18,7 @@ from soundfix.web.filters import EVERYTHING, FilterIndex
 from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
 from soundfix.web.pacing import while_client_reads
 from soundfix.web.sections import own_sections, with_latitudes
+from soundfix.web.written_lines import Piece
 
 MAX_STREAMS = 5000
 _MEDIA_TYPE = "text/event-stream"
@@ -36,6 +37,12 @@ async def run_hub(app: web.Application) -> AsyncIterator[None]:
     hub = app[HUB] = Hub(service)
     clients = Gauge("soundfix_feed_clients", "Open feed streams", registry=service.registry)
     clients.set_function(hub.streams.__len__)
+    oldest = Gauge(
+        "soundfix_feed_oldest_stream_seconds",
+        "How far behind this node has left a feed stream",
+        registry=service.registry,
+    )
+    oldest.set_function(hub.oldest_stream_s)
     app[_DROPPED] = Counter(
         "soundfix_feed_dropped", "Clients that stopped reading", registry=service.registry
     )
@@ -138,9 +145,12 @@ async def _next_share(stream: Stream, service: Service, hub: Hub, index: FilterI
 
     Those in memory are read within that step, so that the stream can go live before the feed has grown.
     """
-    if is_recent := stream.cursor >= service.feed.forgotten:
+    if stream.cursor >= service.feed.forgotten or hub.written.has(stream.key, stream.cursor):
         await hub.catching_up.step()
-        is_recent = stream.cursor >= service.feed.forgotten
+        _send_written(stream, hub)
+        if stream.ended or stream.is_full or hub.written.has(stream.key, stream.cursor):
+            return Share(NO_LINES, stream.cursor)
+    is_recent = stream.cursor >= service.feed.forgotten
     if stream.wanted == EVERYTHING:
         # Reads end at round numbers, so that clients make the same ones.
         lines = await service.lines_after(stream.cursor, _STEP_LINES - stream.cursor % _STEP_LINES)
@@ -161,6 +171,12 @@ async def _next_share(stream: Stream, service: Service, hub: Hub, index: FilterI
 
 async def _send(lines: PackedLines, last: int, stream: Stream, service: Service, hub: Hub) -> PackedLines:
     """Send a stream as much of its share as it has room for, and return the rest."""
+    _send_written(stream, hub)
+    if stream.cursor > last:
+        return NO_LINES
+    lines = lines[int(lines.heads["cursor"].searchsorted(stream.cursor, "right")) :]
+    if lines and stream.is_full:
+        return lines
     # Restating more at once could leave the stream silent for longer than its client waits.
     for _ in range(1 if stream.own_sections else _STEP_LINES // BATCH_LINES):
         batch, lines = lines[:BATCH_LINES], lines[BATCH_LINES:]
@@ -169,16 +185,33 @@ async def _send(lines: PackedLines, last: int, stream: Stream, service: Service,
         if stream.ended or stream.transport.is_closing():
             return NO_LINES
         hub.tell_regions(stream)
-        stream.cursor = batch.heads["cursor"].item(-1) if lines else last
-        now_s = asyncio.get_running_loop().time()
-        if batch:
-            events = location_events(batch, service.feed.array_names, *stream.sight, placed)
-            stream.write(b"".join(events), now_s)
-        elif now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
-            stream.write(stream.framing.keepalive(stream.cursor), now_s)
+        cursors = batch.heads["cursor"].tolist()
+        events = location_events(batch, service.feed.array_names, *stream.sight, placed) if batch else []
+        piece = Piece(stream.cursor, cursors[-1] if lines else last, cursors, events)
+        if not stream.own_sections:  # What such a stream is sent changes with the ties.
+            hub.written.add(stream.key, piece)
+        _write(stream, events, piece.last)
         if not lines or stream.is_full:
             break
     return lines
+
+
+def _send_written(stream: Stream, hub: Hub) -> None:
+    """Send a stream the next lines that others like it have been sent, as far as it has room."""
+    hub.check_tokens()
+    for _ in range(_STEP_LINES // BATCH_LINES):
+        if stream.ended or stream.is_full or not hub.written.has(stream.key, stream.cursor):
+            return
+        hub.tell_regions(stream)
+        _write(stream, *hub.written.after(stream.key, stream.cursor, BATCH_LINES))
+
+
+def _write(stream: Stream, events: list[bytes], cursor: int) -> None:
+    stream.cursor, now_s = cursor, asyncio.get_running_loop().time()
+    if events:
+        stream.write(b"".join(events), now_s)
+    elif now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
+        stream.write(stream.framing.keepalive(cursor), now_s)
 
 
 def _keepalive_of(request: web.Request) -> float:

@@ -7,10 +7,11 @@ bounded buffer and never a wait.
 """
 
 import asyncio
+import bisect
 import functools
 import math
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -31,12 +32,15 @@ from soundfix.web.catching_up import CatchingUp
 from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, places_near
 from soundfix.web.filters import EVERYTHING, FeedFilter, FilterIndex, areas_of
 from soundfix.web.sections import stand_in
+from soundfix.web.written_lines import WrittenLines
 
 MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
 # A live client with this much unsent goes back to catching up, at its own pace.
 _BEHIND_BYTES = 128 << 10
 _TICK_S = 0.1
+_LONGEST_TICK_S = 1.0  # A longer one was a rest, which ended when a stream joined.
+_PASSED_EVERY_S, _PASSED_KEPT = 1.0, 3600
 _TOKEN_CHECK_S = 0.25
 # A node that lags tells so many streams in each tick. Each that moves costs another node milliseconds.
 _TOLD_OF_LAG_A_TICK = 2
@@ -91,6 +95,8 @@ class Stream:
         self.told_of_lag_s = -math.inf
         self.is_waiting = self.has_begun = self.ended = False
         """The first is whether it is behind, and waits for the node and not for its client."""
+        self.waited_s = 0.0
+        """Since it was last live: how much longer it has waited for the node than for its client."""
         self.left = asyncio.Event()
         """Set when it stops being live."""
 
@@ -98,6 +104,11 @@ class Stream:
     def sight(self) -> _Sight:
         """What decides how a line is written for it. It is fixed once the stream has begun."""
         return self.role, self.own_sections
+
+    @functools.cached_property
+    def key(self) -> tuple[FeedFilter, _Sight]:
+        """Streams with the same are sent the same lines."""
+        return self.wanted, self.sight
 
     def share_of(self, news: "RegionNews") -> bytes:
         """Return the events of the regions that it wants."""
@@ -193,6 +204,9 @@ class Hub:
         self.catching_up = CatchingUp()
         self.archived = ArchivedShares(service, self.catching_up)
         self.boxes = EventBoxes()
+        self.written = WrittenLines()
+        self._passed = deque[tuple[int, float]](maxlen=_PASSED_KEPT)
+        """Some of the feed's cursors, each with when it came."""
         self.region_states: dict[str, RegionState] = {}
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex()
@@ -207,6 +221,8 @@ class Hub:
         self.check_tokens()
         self.boxes.add(lines)
         last, now_s = lines.last_cursor, self._loop.time()
+        if not self._passed or now_s > self._passed[-1][1] + _PASSED_EVERY_S:
+            self._passed.append((last, now_s))
         if EVERYTHING in self._live:
             self._send(lines.lines, {EVERYTHING: list(range(len(lines)))}, last, now_s)
         after = last - len(lines)
@@ -253,6 +269,7 @@ class Hub:
         assert stream.cursor == self._service.cursor
         self.tell_regions(stream)
         stream.left.clear()
+        stream.waited_s = 0.0
         if stream.wanted not in self._live and stream.wanted != EVERYTHING:
             self._index.add(stream.wanted)
         self._live.setdefault(stream.wanted, set()).add(stream)
@@ -269,16 +286,31 @@ class Hub:
             stream.region_bytes = 0
             stream.left.set()
 
+    def oldest_stream_s(self) -> float:
+        """Return how long a stream's next line has waited for this node. A client's slow link is left out."""
+        now_s, passed, oldest_s = self._loop.time(), list(self._passed), 0.0
+        for stream in (each for each in self.streams if each.waited_s):
+            place = bisect.bisect_right(passed, (stream.cursor, math.inf))
+            came_s = -math.inf if place == 0 else passed[place][1] if place < len(passed) else now_s
+            oldest_s = max(oldest_s, min(stream.waited_s, now_s - came_s))
+        return oldest_s
+
+    def _count_waits(self, passed_s: float) -> None:
+        for stream in (each for each in self.streams if each.is_waiting or each.waited_s):
+            stream.waited_s = max(stream.waited_s + (passed_s if stream.is_waiting else -passed_s), 0.0)
+
     async def keep_alive(self) -> None:
         """Write to idle streams, and end those whose client has gone."""
         rest, is_slow = self._service.rest, False
         while True:
             self.joined.clear()
+            began_s = self._loop.time()
             await (rest.wait(self.joined, _TICK_S) if is_slow else asyncio.sleep(_TICK_S))
             now_s, cursor = self._loop.time(), self._service.cursor
             # A resting node looks seldom, and writes early to streams that cannot wait for its next look.
             is_slow = rest.is_resting and all(each.framing.keepalive_s >= LOOK_S for each in self.streams)
             due_s = now_s + LOOK_S * is_slow
+            self._count_waits(min(now_s - began_s, _LONGEST_TICK_S))
             self._tell_of_marks(cursor, now_s)
             self._tell_of_lag(cursor, now_s)
             for stream in [each for each in self.streams if due_s - each.wrote_s >= each.framing.keepalive_s]:
