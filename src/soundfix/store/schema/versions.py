@@ -7,7 +7,11 @@
 | 3 | 0.6.0 | Every record that a client causes is guarded. Later entries of earlier formats are void. |
 | 4 | 0.7.0 | The state has a digest of what the entries did. Versions of ties jump after a restore. |
 | 5 | 0.8.0 | Lines and calibrations have fields that 0.7.0 would misread or drop. Checkpoints have rows. |
-| 6 | 0.9.0 | Given-back reports keep their receipts. Batches say when they closed. 0.8.0 ignores both. |
+| 6 | 0.9.0 | It has the records, settings and fields below, which 0.8.0 would refuse or ignore. |
+
+In format 6, reports that are given back keep their first receipts, and changes of ties their first times.
+Revocations, retention limits and restores record when they were made. Batches say when they closed, a mark
+names its author's token, and a tool's place says whether it has still to look for sounds that ties moved.
 
 Releases do not run side by side. Every entry of the log and every archive names its format, and a release
 refuses a later one. So the first entry that a node writes stops every node of an earlier release, and what
