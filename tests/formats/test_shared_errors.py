@@ -1,5 +1,6 @@
 """Files whose fixes are all wrong in the same way, which no sound could show."""
 
+import numpy as np
 import pytest
 
 from soundfix.formats.fix_files import refuse_other_epochs
@@ -7,6 +8,7 @@ from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 
 NOW_S = 1.8e9
+KRUGER, BALE = "-24.01102,31.48531", "7.01102,39.78531"
 
 
 def tie_file(title="", heading="note", value="", place="-2.33310,34.83320"):
@@ -36,6 +38,21 @@ def tie_file(title="", heading="note", value="", place="-2.33310,34.83320"):
         {"title": "Datum: GCS_North_American_1927"},
         {"title": "Vertical datum: EGM96 Horizontal datum: Cape"},
         {"heading": "system", "value": "ID74", "place": "-2.33310,113.83320"},
+        {"title": "Block C survey, Cape datum", "place": KRUGER},
+        {"title": "Taken on the old Cape geodetic datum in May", "place": KRUGER},
+        {"heading": "grid", "value": "Cape / Lo31", "place": KRUGER},
+        {"title": "Datum Córrego Alegre", "place": "-20.01102,-45.48531"},
+        {"title": "Tokyo Datum", "place": "35.71102,139.28531"},
+        {"title": "Australian Geodetic Datum", "place": "-35.28092,149.13001"},
+        {"title": "Arc datum"},
+        {"heading": "system", "value": "Minna_Nigeria_West_Belt", "place": "7.41102,4.28531"},
+        *(
+            {"title": each, "place": BALE}
+            for each in ("Map datum - Adindan", "Survey (Adindan)", "GCS_Adindan")
+        ),
+        {"title": 'GEOGCS["Adindan",DATUM["Adindan",TOWGS84[-166,-15,204]]]', "place": BALE},
+        {"heading": "CS name", "value": "Adindan / UTM zone 37N", "place": BALE},
+        *({"heading": each, "value": "Adindan", "place": BALE} for each in ("Projection", "reference")),
     ],
     ids=str,
 )
@@ -80,6 +97,14 @@ def test_a_file_that_names_another_datum_is_refused(saying):
         {"heading": "datum", "value": "CGCS2000", "place": "30.59276,114.30525"},
         {"heading": "datum", "value": "POSGAR 07", "place": "-34.60372,-58.38159"},
         {"heading": "tree", "value": "Arc 60"},
+        {"heading": "Coordinate system", "value": "UTM 36S"},
+        {"heading": "CS name", "value": "WGS 84 / UTM zone 37N", "place": BALE},
+        {"heading": "Projection", "value": "Transverse Mercator", "place": BALE},
+        {"title": "Cape buffalo survey, Western Cape", "place": KRUGER},
+        {"title": "Hartebeesthoek94 datum", "place": KRUGER},
+        {"heading": "town", "value": "Minna", "place": "9.61102,6.58531"},
+        {"heading": "name", "value": "Minna"},
+        {"title": "Liberia, north ridge", "place": "6.61102,-9.58531"},
     ],
     ids=str,
 )
@@ -100,6 +125,27 @@ def in_minutes(angle, digits):
 def test_a_survey_whose_digits_were_cut_off_is_refused(form):
     with pytest.raises(InputError, match="too few decimals"):
         parse_ties(survey(form))
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        lambda angle: f"{round(angle, 3):.15f}",
+        lambda angle: f"{np.float32(round(angle, 3)):.7f}",
+        lambda angle: f"{round(angle, 2):.6e}",
+        lambda angle: in_minutes(round(angle, 3), 3),
+        lambda angle: f"{round(angle * 600) / 600:.5f}",
+    ],
+)
+def test_a_survey_that_was_cut_and_then_printed_with_more_digits_is_refused(form):
+    with pytest.raises(InputError, match="too few decimals"):
+        parse_ties(survey(form))
+
+
+def test_a_few_fine_rows_do_not_pass_a_survey_that_was_cut():
+    rows = [f"a{n},{-2.333 + n * 0.002:.3f},{34.833 + n * 0.001:.3f}" for n in range(12)]
+    with pytest.raises(InputError, match="too few decimals"):
+        parse_ties("\n".join(["array,lat,lon", *rows, "new,-2.331472,34.835519"]).encode())
 
 
 @pytest.mark.parametrize("form", ["{:.4f}".format, "{:.6e}".format, lambda angle: in_minutes(angle, 2)])

@@ -181,7 +181,9 @@ def test_any_bytes_give_sane_ties_or_a_refusal(noise, place):
 
 def test_ties_are_judged_swapped_by_the_whole_length_of_a_large_site():
     def along(lon, lats):
-        return HEADER + "".join(f"a{row},{lat / 10:.5f},{lon:.5f},8\n" for row, lat in enumerate(lats))
+        return HEADER + "".join(
+            f"a{row},{lat / 10 + 0.00037:.5f},{lon + 0.00037:.5f},8\n" for row, lat in enumerate(lats)
+        )
 
     # Near the diagonal, the swapped reading of a far tie falls within the site, and shows nothing.
     assert len(parse_ties(along(9.6, range(75, 108)).encode())) == 33

@@ -233,7 +233,7 @@ def test_the_next_tie_may_be_typed_while_one_is_saved(node, visit):
 def test_the_cause_of_a_refused_tie_is_in_view_and_cites_no_line(node, visit):
     beat(node)
     node.ask(
-        "PUT", "/v1/ties", "array,lat,lon,accuracy_m\n" + "".join(f"a{n},54.0{n}000,-2,8\n" for n in range(9))
+        "PUT", "/v1/ties", "array,lat,lon,accuracy_m\n" + "".join(f"a{n},54.0{n}037,-2,8\n" for n in range(9))
     )
     page = visit(node.url, OPERATOR, **PHONE)
     expect(page.locator("#ties li")).to_have_count(9)

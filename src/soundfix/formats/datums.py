@@ -7,10 +7,13 @@ not converted, because most conversions are themselves good only to some tens of
 import contextlib
 import functools
 import re
+import unicodedata
 import warnings
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 
 import pyproj
+from pyproj.aoi import AreaOfInterest
 from pyproj.enums import PJType
 from pyproj.transformer import TransformerGroup
 
@@ -20,12 +23,12 @@ from soundfix.model.errors import InputError
 _NEAR_M = 4.0
 _LABEL = r"datum|\b(?:crs|srs|srid|epsg)\b|coord\w* (?:ref\w* )?sys\w*|spatial ref\w*|reference sys\w*"
 _CODE = re.compile(r"epsg\W*(\d{4,6})")
-_WGS_84 = re.compile(r"(wgs|world geodetic system)\W*((19)?84|$)|crs\W*84|\bitr[fs]|^gps$")
+_WGS_84 = re.compile(r"((?<!to)wgs|world geodetic system)\W*((19)?84|$)|crs\W*84|\bitr[fs]|^gps$")
 _OF_HEIGHTS = re.compile(
     r"\b(?:vert|vertical|height|alt|altitude|elev|elevation)\W*(?:datum|crs|srs|srid|epsg)\b[:= ]*[\w:]*"
 )
 _FORM_OF_ANGLES = re.compile(
-    r"^(?:(?:geographic|lat|latitude|long?|longitude|decimal|degrees|dd|dms)\b\W*)+$"
+    r"^(?:(?:geographic|lat|latitude|long?|longitude|decimal|degrees|dd|dms|utm|zone|\d\d? ?[a-z]?)\b\W*)+$"
 )
 # `Datum` is also a date in German, Dutch and Swedish. Nothing that has no letters is a datum's name.
 _NO_DATUM = re.compile(
@@ -39,6 +42,13 @@ _UNMISTAKABLE = re.compile(r"ed50|[a-z]{3}")
 _YEAR = re.compile(r"(?<=[a-z])(?:19|20)(\d\d)(?!\d)")
 _EARTH_CENTRED_AXIS_M = 6_378_137.0
 _OF_ONE_GRID = re.compile(r"Intermediate|-IRF")  # These have that axis, and are shifted on purpose.
+# Beside one of these words, a name is that of a datum and not of the town that it was named after.
+_GEODETIC_WORDS = {"datum", "gcs", "geogcs", "geogcrs", "crs", "srs", "cs", "utm", "projection", "spheroid"}
+_FILLERS = {"the", "is", "of", "de", "in", "on", "used", "name", "map", "old", "geodetic", "horizontal"}
+# What follows one of these is a place, whatever datum has its name.
+_PLACE = re.compile(
+    r"\b(site|place|town|city|village|district|region|province|state|country|area|location)\b"
+)
 _MOST_WORDS = 4
 _MOST_VALUES = 20  # A column with more different values than this is no list of datums.
 
@@ -47,19 +57,63 @@ def refuse_other_datums(
     titles: Iterable[str], columns: Mapping[str, set[str]], lat: float, lon: float
 ) -> None:
     """Take the file's titles and headings, the values of the columns that it passes over, and one fix."""
-    statements = [(title, "") for title in titles]
+    statements, local = [(title, "") for title in titles], _LocalDatums(lat, lon)
     for heading, values in columns.items():
         if len(values) <= _MOST_VALUES:
             statements += [(value, heading) for value in sorted(values)]
     for text, heading in statements:
-        if _names_another(text.lower().replace("_", " "), heading.lower().replace("_", " "), lat, lon):
+        is_of_all = len(columns.get(heading, set()) - {""}) <= 1
+        if _names_another(_plain(text), _plain(heading), is_of_all, local):
             raise InputError(
                 f"the file names a datum other than WGS 84 ({text.strip(' ,;')[:60]!r}), so its places may "
-                "be hundreds of metres out: export it in WGS 84"
+                "be hundreds of metres out: export it in WGS 84, or remove those words if they mean no datum"
             )
 
 
-def _names_another(text: str, heading: str, lat: float, lon: float) -> bool:
+class _LocalDatums:
+    """The names of the datums that PROJ lists for one place. Many have no year, and are also towns' names."""
+
+    def __init__(self, lat: float, lon: float) -> None:
+        self.lat, self.lon = lat, lon
+        self._whole, self._yearless = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
+        kinds, here = [PJType.GEOGRAPHIC_2D_CRS, PJType.PROJECTED_CRS], AreaOfInterest(lon, lat, lon, lat)
+        for each in pyproj.database.query_crs_info("EPSG", kinds, here):
+            self._whole["".join(_words(each.name))].add(each.code)
+            if each.type == PJType.GEOGRAPHIC_2D_CRS:
+                datum = pyproj.CRS.from_epsg(each.code).datum
+                for name in (each.name, datum.name if datum else ""):
+                    words = _words(re.sub(r"\d.*|\(.*", "", name))
+                    self._yearless["".join(word for word in words if word != "datum")].add(each.code)
+
+    def named_in(self, text: str, heading: str, is_of_all: bool) -> Iterator[str]:
+        """Yield the codes of those that a title or a cell names. `is_of_all` says that no row differs."""
+        if is_of_all and not _PLACE.search(f"{heading} {text}"):
+            for phrase in (text, *re.split(r"[,;:=|/()\[\]\t]| - ", text)):
+                yield from self._whole.get("".join(_words(phrase)), ())
+        words = _words(text)
+        is_under_heading = not _GEODETIC_WORDS.isdisjoint(_words(heading))
+        for start, stop in _runs(len(words)):
+            beside = [*words[:start][-1:], *words[stop : stop + 1]]
+            if (is_under_heading and not start) or not _GEODETIC_WORDS.isdisjoint(beside):
+                yield from self._yearless.get("".join(words[start:stop]), ())
+
+
+def _plain(text: str) -> str:
+    """Return a text in small letters, with no accents and no underscores."""
+    return re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", text)).lower().replace("_", " ")
+
+
+def _words(text: str) -> list[str]:
+    return [word for word in re.findall(r"[a-z]+|\d+", _plain(text)) if word not in _FILLERS]
+
+
+def _runs(num_words: int) -> Iterator[tuple[int, int]]:
+    """Yield the start and the stop of each run of words that may be a name, the longest first."""
+    return ((at, at + n) for n in range(_MOST_WORDS, 0, -1) for at in range(num_words - n + 1))
+
+
+def _names_another(text: str, heading: str, is_of_all: bool, local: _LocalDatums) -> bool:
+    lat, lon = local.lat, local.lon
     if _OF_HEIGHTS.search(heading):
         return False
     text = _OF_HEIGHTS.sub("", text)
@@ -73,7 +127,7 @@ def _names_another(text: str, heading: str, lat: float, lon: float) -> bool:
     if _WGS_84.search(text) or _WGS_84.search(stated):
         return False
     words = re.findall(r"[a-z]+|\d+", text)
-    runs = (words[at : at + n] for n in range(_MOST_WORDS, 0, -1) for at in range(len(words) - n + 1))
+    runs = (words[start:stop] for start, stop in _runs(len(words)))
     # Many datums are named after a town, so such a name counts only where a datum is being stated.
     names = ("".join(run) for run in runs if stated or (run[0].isalpha() and run[-1].isdigit()))
     for name in names:
@@ -82,6 +136,8 @@ def _names_another(text: str, heading: str, lat: float, lon: float) -> bool:
             known = _codes_by_stem().get(_stem(name))
         if known and (stated or _UNMISTAKABLE.match(name) or _is_used_at(known, lat, lon)):
             return not _is_near_wgs_84(known, lat, lon)
+    if codes := set(local.named_in(text, heading, is_of_all)):
+        return not all(_is_near_wgs_84(code, lat, lon) for code in codes)
     return not any(each.search(stated) for each in (_NO_DATUM, _DATE, _FORM_OF_ANGLES))
 
 

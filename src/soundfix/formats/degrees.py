@@ -49,14 +49,6 @@ def is_angle(text: str) -> bool:
     return bool(found and ("." in found["degrees"] or found["minutes"]))
 
 
-def last_digit_deg(text: str) -> float:
-    """Return what one unit of an angle's last digit is worth, or 0 if it is written with an exponent."""
-    if (found := _match(text)) is None:
-        return 0.0
-    parts = [part for part in found.group("degrees", "minutes", "seconds") if part]
-    return float(10.0 ** -len(parts[-1].partition(".")[2]) / 60 ** (len(parts) - 1))
-
-
 def _match(text: str) -> re.Match[str] | None:
     return _ANGLE.fullmatch(text.translate(_PLAIN_MARKS).strip().upper())
 

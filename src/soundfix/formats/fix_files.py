@@ -14,10 +14,13 @@ import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
-from soundfix.formats.degrees import is_angle, last_digit_deg, parse_place
+import numpy as np
+
+from soundfix.formats.degrees import is_angle, parse_place
 from soundfix.formats.times import format_time, parse_time
 from soundfix.formats.waypoints import read_waypoints
 from soundfix.formats.xml_text import decode_xml, is_xml
+from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
 from soundfix.model.fix_error import USUAL_ACCURACY_M
 
@@ -67,6 +70,10 @@ _METRES_PER_DEGREE = 111_000.0
 # accuracy covers an error that all share. Whole seconds of arc pass, and three decimals of a degree do not.
 _COARSEST_DIGIT_M = 32.0
 _FEWEST_CUT_ROWS = 5  # Fewer fixes may end in zeros that were not written, and give wide ellipses anyway.
+_FEWEST_CUT_AMONG_FINE = 10
+# What a last digit can be worth, in decimal degrees and in minutes, from the coarsest down.
+_DIGITS_DEG = (1.0, 0.1, 1 / 60, 0.01, 0.1 / 60, 0.001)
+_REPRINTING_M = 1.6  # A 32-bit float, or printing in tenths of a second, moves an angle by up to this.
 _MOST_FIX_AGE_S = 2 * 365 * 86_400.0
 _OTHER_EPOCHS = (
     (315_964_800.0, "if its times are GPS seconds, add 315964782 to make them Unix seconds"),
@@ -120,7 +127,7 @@ def read_fixes(data: bytes, kind: Columns, make: Callable[[Fix, dict[str, str]],
             raise InputError(f"{place}: {error}") from None
         all_cells.append(cells)
     _check_hemispheres(all_cells, kind)
-    _check_digits(all_cells, fixes)
+    _check_digits(fixes)
     if fixes and not is_gpx:
         _check_datum(text, kind, all_cells, fixes[0])
     return rows
@@ -286,19 +293,30 @@ def _check_hemispheres(rows: list[dict[str, str]], kind: Columns) -> None:
                     )
 
 
-def _check_digits(rows: list[dict[str, str]], fixes: list[Fix]) -> None:
-    """Spreadsheets drop zeros at the end, so a column is as fine as its finest cell."""
-    if len(rows) < _FEWEST_CUT_ROWS:
+def _check_digits(fixes: list[Fix]) -> None:
+    """Refuse angles that were cut short. Only their values tell, since programs pad them and convert them."""
+    if len(fixes) < _FEWEST_CUT_ROWS:
         return
     for name, scale in (("lat", 1.0), ("lon", math.cos(math.radians(fixes[0].lat)))):
-        most_deg = _COARSEST_DIGIT_M / (_METRES_PER_DEGREE * scale)
-        cells = {row[name] for row in rows}
-        if len(cells) > 1 and all(last_digit_deg(cell) > most_deg for cell in cells):
-            step_m = min(map(last_digit_deg, cells)) * _METRES_PER_DEGREE * scale
-            raise InputError(
-                f"`{name}` has too few decimals, since its last digit is {step_m:,.0f} m: "
-                "export the file again with five or more"
-            )
+        degrees = np.array([getattr(fix, name) for fix in fixes])
+        for digit_deg in _DIGITS_DEG:
+            step_m = digit_deg * _METRES_PER_DEGREE * scale
+            if step_m > _COARSEST_DIGIT_M and _are_whole(degrees / digit_deg, _REPRINTING_M / step_m):
+                raise InputError(
+                    f"`{name}` has too few decimals, since its last digit is {step_m:,.0f} m: "
+                    "export the file again with five or more, from the original fixes. Padding does not help"
+                )
+
+
+def _are_whole(numbers: Floats, tolerance: float) -> bool:
+    """Return whether more of them are whole than chance explains. A few finer rows do not mend the rest."""
+    is_whole = np.abs(numbers - numbers.round()) <= tolerance
+    num_distinct = len(np.unique(numbers[is_whole].round()))
+    if is_whole.all():
+        return num_distinct > 1
+    return num_distinct >= _FEWEST_CUT_ROWS and is_whole.sum() >= max(
+        _FEWEST_CUT_AMONG_FINE, 3 * (~is_whole).sum()
+    )
 
 
 def _check_datum(text: str, kind: Columns, rows: list[dict[str, str]], fix: Fix) -> None:

@@ -40,7 +40,7 @@ def command(node, *arguments, input=None):
 
 
 def ties_file(*names):
-    return HEADER + "".join(f"{name},54.0{ord(name[-1]) % 10}000,-2,8\n" for name in names)
+    return HEADER + "".join(f"{name},54.0{ord(name[-1]) % 10}037,-2,8\n" for name in names)
 
 
 def tied(node):
