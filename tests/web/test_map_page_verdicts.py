@@ -47,7 +47,8 @@ def random_history(rng):
             made_on = rng.choice(["i1", "i1", "i0"]) if now <= loaded_at else "i1"
             is_new_take_back = verdict == "seen" and cursor not in (None, "0") and not keeps
             ends = rng.choice([None, rng.randrange(now), now - 1]) if is_new_take_back else None
-            marks.append(Mark(made_on, verdict, "", rng.choice(["Ada", "Ben"]), now, cursor, keeps, ends))
+            by, token = rng.choice(["Ada", "Ben", ""]), rng.choice([None, "t1", "t2"])
+            marks.append(Mark(made_on, verdict, "", by, now, cursor, keeps, ends, token))
             # Marks are polled, so they come in any order among the lines.
             steps.insert(rng.randint(0, len(steps)), ("addMark", msgspec.to_builtins(marks[-1])))
         state = {

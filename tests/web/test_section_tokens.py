@@ -139,3 +139,12 @@ def test_a_feed_that_was_catching_up_hears_of_the_marks_that_it_missed(node, mon
     wait_for(lambda: live.event().get("event") == "marks")
     is_told = True
     wait_for(lambda: behind.event().get("event") == "marks")
+
+
+def test_it_gets_its_own_marks_however_many_incidents_have_one(node):
+    lines = node.publish(*(node.line(500, 500 + 2500 * (number % 2)) for number in range(300)))
+    assert {mark(node, line, NOTE) for line in lines} == {200}
+    node.publish(*(node.line(revises=line, status="retracted") for line in lines[:2]))
+    answer = node.ask("GET", "/v1/marks", token=node.south)
+    assert answer.status == 200
+    assert [each["incident"] for each in answer.json["marks"]] == [line.incident for line in lines[::2]]

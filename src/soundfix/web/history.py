@@ -15,6 +15,7 @@ from soundfix.cluster.serving.field_notes import Choice
 from soundfix.connectors.sections import area_round, is_in_any
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, flatten
 from soundfix.model.errors import InputError
+from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
@@ -28,6 +29,7 @@ from soundfix.web.tally import VERDICTS
 
 # Few enough rows that writing them holds up the live feed for only a few milliseconds.
 _EXPORT_PAGE = 50
+_MARKED_PAGE = 200
 _HISTORY = {
     **params.SEARCH,
     **params.PAGING,
@@ -82,6 +84,8 @@ class NewMark(msgspec.Struct, forbid_unknown_fields=True):
     """The incident's `cursor` as the ranger saw it, if that may be behind. Later sounds are not covered."""
     take_back: bool = False
     """With `seen`: it ends the `confirmed` or `false` that is in force."""
+    ends: float | None = None
+    """With `take_back`: the `time` of the verdict to end instead. Sending that again ends no other."""
 
 
 class Restated(msgspec.Struct):
@@ -140,8 +144,11 @@ async def put_mark(request: web.Request) -> web.Response:
     cursor = min(int(incident.cursor), int(wish.cursor or incident.cursor))
     if wish.take_back and wish.verdict != "seen":
         raise InputError("`take_back` goes only with `seen`: another verdict replaces the last by itself")
+    if wish.ends is not None and not wish.take_back:
+        raise InputError("`ends` goes only with `take_back`")
     time_s, keeps_verdict = round(service.now_s(), 3), wish.verdict == "seen" and not wish.take_back
     mark = Mark(incident.incident, wish.verdict, wish.note, by, time_s, str(cursor), keeps_verdict)
+    mark = msgspec.structs.replace(mark, ends=wish.ends, token=request[TOKEN].id)
     choice = _choice_of(request)
     earlier = (await service.marks.of([incident]))[0] if choice or wish.take_back else []
     inherited = [each for each in earlier if each.incident != incident.incident]
@@ -154,14 +161,17 @@ async def get_marks(request: web.Request) -> web.Response:
     service = request.app[SERVICE]
     marks = await service.marks.since(params.span_of(request)[0] or 0.0)
     if own_sections(request):
-        incidents = await asyncio.gather(*map(service.incident, {mark.incident for mark in marks}))
-        shown = {each.incident for each in incidents if each and await is_shown(request, each)}
+        incidents = _incidents_named(service, sorted({mark.incident for mark in marks}))
+        shown = {each.incident async for each in incidents if await is_shown(request, each)}
         marks = [mark for mark in marks if mark.incident in shown]
     return reply(Marks(marks))
 
 
 @calls.add(
-    "GET /v1/restated", "viewer", gives=Restated, query={"epoch": "That of the caller's copy.", **params.AREA}
+    "GET /v1/restated",
+    "viewer",
+    gives=Restated,
+    query={"epoch": "That of the caller's copy.", **params.AREA, "section": "Only this section's ground."},
 )
 async def get_restated(request: web.Request) -> web.Response:
     """Ask whether new ties or a new map have moved earlier positions since an epoch."""
@@ -206,6 +216,17 @@ async def _incident(request: web.Request) -> StoredIncident:
     if incident is None or not await is_shown(request, incident):
         raise web.HTTPNotFound(text="there is no such incident")
     return incident
+
+
+async def _incidents_named(service: Service, names: Sequence[str]) -> AsyncIterator[StoredIncident]:
+    """Yield those that the archive has. One read is made at a time, since all callers share its queue."""
+    await service.until_archived()
+    for start in range(0, len(names), _MARKED_PAGE):
+        page = names[start : start + _MARKED_PAGE]
+        standing = {each.incident: each for each in await service.incidents_numbered([*map(number_of, page)])}
+        for name in page:
+            if incident := standing.get(name) or await service.incident(name):
+                yield incident
 
 
 async def _marked(service: Service, incidents: Sequence[StoredIncident]) -> list[MarkedIncident]:

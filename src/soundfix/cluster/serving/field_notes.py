@@ -54,6 +54,18 @@ class Choice(NamedTuple):
         return last if last and last.verdict != "seen" and last.time > self.shown_s else None
 
 
+def _ended_by(mark: Mark, earlier: Sequence[Mark], choice: Choice | None) -> float | None:
+    """Return the time of the verdict that a mark takes back, 0 if it finds none, or None for other marks."""
+    if not mark.decides or mark.verdict != "seen":
+        return None
+    if mark.ends is None:
+        seen = newest_verdict(in_effect([each for each in earlier if not choice or choice.knew_of(each)]))
+        return seen.time if seen else 0.0
+    if not any(each.time == mark.ends and newest_verdict([each]) for each in earlier):
+        raise InputError("`ends` is not the `time` of a `confirmed` or a `false` of this incident")
+    return mark.ends
+
+
 class Marks:
     """Every coroutine may raise `Unavailable`."""
 
@@ -93,7 +105,8 @@ class Marks:
         """Return the mark as it is stored. One that only repeats the last adds none.
 
         A note or a taking back that comes under a new idempotency key is no repeat, as it was made again.
-        A taking back ends the verdict that the ranger saw in force.
+        A taking back ends the verdict that its `ends` names, however often it comes. One that names none
+        ends the verdict that the ranger saw in force.
         A `choice` raises `Overrules` if it would overrule a verdict that it did not know of. That may be
         among the marks that are `inherited` from incidents that this one has taken over from.
         """
@@ -101,12 +114,13 @@ class Marks:
         def decide() -> Change | str:
             marks = keyed_marks(self._settings, mark.incident)
             earlier = list(heapq.merge((each for _, each in marks), inherited, key=lambda each: each.time))
-            seen = newest_verdict(in_effect([each for each in earlier if not choice or choice.knew_of(each)]))
-            ends = (seen.time if seen else 0.0) if mark.decides and mark.verdict == "seen" else None
+            ends = _ended_by(mark, earlier, choice)
+            for key, other in marks if mark.ends is not None and not mark.note else ():
+                if other.ends == mark.ends:
+                    return key
             for key, last in marks[-1:]:
-                if msgspec.structs.replace(last, time=mark.time, ends=None) == mark and not (
-                    (mark.note or ends) and caller.request
-                ):
+                repeat = msgspec.structs.replace(mark, time=last.time, ends=mark.ends or last.ends)
+                if repeat == last and not ((mark.note or ends) and caller.request):
                     return key
             if choice and mark.decides:
                 rival = choice.rival(earlier)

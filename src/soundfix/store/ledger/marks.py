@@ -37,6 +37,8 @@ class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether it is a `seen` that leaves a `confirmed` or a `false` in force. Any other takes that back."""
     ends: float | None = None
     """The `time` of the verdict that it takes back. Those of releases up to 0.7.0 lack it, and end all."""
+    token: str | None = None
+    """The id of the token that made it, since labels need not differ. Releases up to 0.8.0 stored none."""
 
     @property
     def decides(self) -> bool:
@@ -47,6 +49,12 @@ class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
     def is_note(self) -> bool:
         """Whether it covers no sound at all, and so gives no verdict."""
         return self.cursor == "0"
+
+    def shares_author(self, other: "Mark") -> bool:
+        """Return whether one ranger made both. The label decides only where a token is not known."""
+        if self.token and other.token:
+            return self.token == other.token
+        return self.by == other.by and (bool(self.by) or self.token == other.token)
 
     def covers(self, incident: StoredIncident) -> bool:
         """Return whether no sound has joined the incident since."""
@@ -113,11 +121,11 @@ def in_effect(marks: Sequence[Mark]) -> list[Mark]:
     kept: list[Mark] = []
     for mark in marks:
         if mark.ends is not None:
-            authors = {each.by for each in kept if each.time == mark.ends and _is_verdict(each)}
+            named = [each for each in kept if each.time == mark.ends and _is_verdict(each)]
             kept = [
                 each
                 for each in kept
-                if not (_is_verdict(each) and each.by in authors and each.time <= mark.ends)
+                if not (_is_verdict(each) and each.time <= mark.ends and any(map(each.shares_author, named)))
             ]
             mark = msgspec.structs.replace(mark, keeps_verdict=True, ends=None)
         kept.append(mark)

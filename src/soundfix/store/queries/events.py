@@ -175,10 +175,11 @@ def _comings_and_goings(rows: Table) -> tuple[dict[int, int], dict[int, int], di
 def _summed_up(atlas: Atlas, lines: list[Line], joined: dict[int, int]) -> StoredIncident:
     events = [atlas.restate(line).location for line in lines]
     located = [line for line in lines if line.location.status == "located"]
+    sounds = located or [line for line in lines if line.location.status == "delayed"]
     is_restated = any(event.as_published for event in events)
     return StoredIncident(
         **msgspec.structs.asdict(summarise(events)),
         as_published=Position.of(summarise([line.location for line in lines])) if is_restated else None,
         last_event=max((line.location.event for line in located), key=number_of, default=None),
-        joined_cursor=str(max(joined[line.cursor] for line in located)) if located else None,
+        joined_cursor=str(max(joined[line.cursor] for line in sounds)) if sounds else None,
     )

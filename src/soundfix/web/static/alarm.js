@@ -80,7 +80,8 @@ export class Alarm {
     // A saw keeps making sounds, which must not take a shot off the button.
     const line = (this.#cued = lines.findLast(({ kind }) => toneOf(kind) === "gunshot") ?? lines.at(-1));
     const cautions = cautionsOf(line).map(({ brief }) => brief);
-    const parts = [capital(line.kind), `${duration(nowS() - line.time)} ago`, whereOf(line), ...cautions];
+    const where = line.status === "delayed" ? "no position yet" : whereOf(line);
+    const parts = [capital(line.kind), `${duration(nowS() - line.time)} ago`, where, ...cautions];
     byId("cue").className = `banner ${toneOf(line.kind)}`;
     byId("cue-open").textContent = parts.filter(Boolean).join(", ") + (size > 1 ? `, and ${size - 1} more` : "");
   }

@@ -40,7 +40,7 @@ export class IncidentList {
     const rowOf = (id) => {
       const [line, incident] = [store.unlocated.get(id), store.incidents.get(id)];
       if (incident) return this.#row(store, incident, live);
-      return line ? unlocatedRow(line, this.#onTap) : item({ tone: "silent", title: "No longer listed" });
+      return line ? unlocatedRow(line) : item({ tone: "silent", title: "No longer listed" });
     };
     if (!this.#isHeld() || !this.#listed.some((id) => wanted.includes(id))) this.#listed = wanted;
     const numNew = wanted.filter((id) => !this.#listed.includes(id)).length;
@@ -61,27 +61,31 @@ export class IncidentList {
     const verdict = store.rulingMark(id)?.verdict;
     const last = wordsOf(store.marksOf(id).filter(decides)).at(-1);
     const past = last !== verdict && (last === "false" ? "new since false" : last !== "seen" && verdict === "seen" && last);
-    const cautions = incident.cautions.map(({ brief }) => brief);
-    const where = [coordinates(place), `within ${metres(place.ellipse.semi_major_m)}`, ...cautions].join(" · ");
+    const where = incident.isPlaced ? `${coordinates(place)} · within ${metres(place.ellipse.semi_major_m)}` : roughly(place);
     return item({
       tone: toneOf(kind),
       title: capital(kind) + (count > 1 ? ` ×${count}` : ""),
       tags: [incident.delayed && "delayed", verdict, past, store.marksOf(id).some(({ note }) => note) && "note"],
       aside: live ? `${duration(nowS() - incident.lastS)} ago` : moment(incident.lastS),
-      // A narrow row is cut short, so the sign comes first.
-      text: cautions.length ? `⚠ ${where}` : where,
+      text: withCautions(where, incident.cautions),
       onClick: () => this.#onTap(id),
     });
   }
 }
 
-function unlocatedRow(line, onTap) {
-  const { kind, time, region, incident, region_bbox: area } = line;
+/** A narrow row is cut short, so the cautions come first. */
+const withCautions = (where, cautions) => (cautions.length ? `⚠ ${cautions.map(({ brief }) => brief).join(", ")} · ${where}` : where);
+
+function roughly({ region, region_bbox: area }) {
   const where = region !== "unplaced" ? ` in region ${region}` : area ? " in the dashed area" : "";
-  const text = [`Heard${where}, not located yet`, ...cautionsOf(line).map(({ brief }) => brief)].join(" · ");
+  return `Heard${where}, not located yet`;
+}
+
+function unlocatedRow(line) {
+  const { kind, time } = line;
+  const text = withCautions(roughly(line), cautionsOf(line));
   const aside = `${duration(nowS() - time)} ago`;
-  const onClick = incident && (() => onTap(incident));
-  return item({ tone: toneOf(kind), title: capital(kind), tags: ["delayed"], aside, text, onClick });
+  return item({ tone: toneOf(kind), title: capital(kind), tags: ["delayed"], aside, text });
 }
 
 export const countOf = (incidents, unlocated) =>

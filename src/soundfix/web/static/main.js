@@ -6,12 +6,13 @@ import { ENOUGH_ARRAYS } from "./coverage.js";
 import { byId, capital, duration, element, fill, plural, say } from "./dom.js";
 import { boundsOf, EARTH, latLonOf, SiteMap, spaceOf } from "./map.js";
 import { Operator } from "./operator.js";
-import { Ranger } from "./ranger.js";
+import { Ranger, SUMMARY } from "./ranger.js";
 import { warningsOf } from "./regions.js";
 import { beginSession, causeOfSignOut, keepForOffline, keepToken, keptForOffline, recall, remember, session, signOut } from "./session.js";
 import { Summary } from "./summary.js";
 import { absorbDoubleTaps } from "./taps.js";
 import { unsentMarks } from "./unsent.js";
+import { Upkeep } from "./upkeep.js";
 
 // Drawing on a timer, and not for each line, keeps the cost the same at any rate of events.
 const RENDER_MS = 500;
@@ -30,6 +31,7 @@ class Page {
   #ranger = new Ranger(this);
   #summary = new Summary(this, () => ({ ...this.#ranger.kinds, ...this.#ranger.ground }));
   #operator = new Operator(this);
+  #upkeep = new Upkeep();
   #regions = new Map();
   focus = new Focus();
   #status = null;
@@ -95,7 +97,7 @@ class Page {
     if (basemap && this.#status === null) this.#map.setBasemap(basemap);
     if (tiles && this.#status === null) this.#map.setTiles(tiles);
     if (sections && !this.#sections) this.#map.setSections(sections);
-    if (!(this.#kept?.shown ?? anyShown)) return;
+    if (this.#feed || !(this.#kept?.shown ?? anyShown)) return;
     const { store, regions, heardS } = this.#kept?.shown ?? anyShown;
     this.#ranger.restore(store);
     [this.#regions, this.#keptS] = [new Map(regions), heardS];
@@ -105,7 +107,7 @@ class Page {
   async #followMarks() {
     while (true) {
       const due = new Promise((resolve) => (this.#marksDue = resolve));
-      const failed = this.#feed && (await this.#ranger.refreshMarks().catch(() => true));
+      const failed = this.#feed && (await this.#upkeep.watch("marks", this.#ranger.refreshMarks()).catch(() => true));
       await api.sleep(MARKS_PAUSE_MS);
       if (!failed) await Promise.race([due, api.sleep(POLL_MS)]);
     }
@@ -113,7 +115,7 @@ class Page {
 
   /** Fetch the history again, and follow the feed from just before it was fetched, so nothing falls between. */
   reload() {
-    this.report(this.#load());
+    this.report(this.#upkeep.watch("positions", this.#load()));
   }
 
   async report(promise) {
@@ -148,10 +150,10 @@ class Page {
     this.#map.scene = {
       regions,
       focus: this.#ranger.ground.bbox || operating ? this.focus.area : null,
-      incidents: ranger.shown,
+      incidents: ranger.placed,
       selected: ranger.selected,
       live: ranger.live,
-      unlocated: ranger.unlocated,
+      roughAreas: ranger.roughAreas,
       spots: operating ? (operator.needs?.test_sounds ?? []) : [],
       summary: operating ? null : this.#summary.found,
       own: ranger.position.fix,
@@ -170,32 +172,41 @@ class Page {
   async #poll(firstTab) {
     while (true) {
       try {
-        const first = this.#status === null;
-        this.#status = await api.status().catch((error) => {
-          this.#operator.failure = error;
-          throw error;
-        });
-        if (first) this.#welcome(firstTab);
-        this.#sections ??= await this.#loadSections();
-        if (await this.focus.refresh(this.#status)) this.render();
-        if (this.#feed) {
-          this.#feed.end = Number(this.#status.cursor);
-          this.#loadDue ||= this.#feed.isConnected && api.nowS() - this.#feed.heardS > RELOAD_BEHIND_S;
-        }
-        this.#loadDue ||= this.#loadedBox !== this.#ranger.ground.bbox;
-        if (this.#loadDue || (await this.#restated())) await this.#load();
-        await this.#ranger.refresh();
-        if (this.#feed?.live && byId("operator").hidden) keepForOffline("shown", this.#shown());
+        await this.#upkeep.watch("positions", this.#catchUp(firstTab));
+        await this.#upkeep.watch("incidents", this.#ranger.refresh(), SUMMARY.timeoutMs);
+        if (this.#isLive && byId("operator").hidden) keepForOffline("shown", this.#shown());
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
       } catch (error) {
         if (error.status === 403)
           signOut(this.#status ? `${capital(error.message)}.` : "That is a device token, which may only send reports.");
         await this.#showKept();
-        // Any other failure is tried again, and the banner tells whether the feed is live meanwhile.
+        // Any other failure is tried again, and a banner tells of it meanwhile.
       }
-      const pauseMs = byId("operator").hidden && !this.#loadDue ? POLL_MS : OPERATOR_POLL_MS;
+      const pauseMs = byId("operator").hidden && !this.#loadDue && !this.#upkeep.trouble ? POLL_MS : OPERATOR_POLL_MS;
       await Promise.race([api.sleep(pauseMs), new Promise((resolve) => (this.#hurry = resolve))]);
     }
+  }
+
+  /** Ask for the site's status, and load the history again if what is on show no longer holds. */
+  async #catchUp(firstTab) {
+    const first = this.#status === null;
+    this.#status = await api.status().catch((error) => {
+      this.#operator.failure = error;
+      throw error;
+    });
+    if (first) this.#welcome(firstTab);
+    this.#sections ??= await this.#loadSections();
+    if (await this.focus.refresh(this.#status)) this.render();
+    if (this.#feed) {
+      this.#feed.end = Number(this.#status.cursor);
+      this.#loadDue ||= this.#feed.isConnected && api.nowS() - this.#feed.heardS > RELOAD_BEHIND_S;
+    }
+    this.#loadDue ||= this.#loadedBox !== this.#ranger.ground.bbox;
+    if (this.#loadDue || (await this.#restated())) await this.#load();
+  }
+
+  get #isLive() {
+    return Boolean(this.#feed?.live) && !this.#upkeep.trouble;
   }
 
   /** New ties, or a merge of frames, move earlier incidents with no line on the feed. */
@@ -280,7 +291,7 @@ class Page {
     for (const region of regions)
       sizes.set(spaceOf(region), (sizes.get(spaceOf(region)) ?? 0) + region.arrays);
     if (sizes.size) this.#leaveFormerSpaces([...sizes.keys()]);
-    const areas = this.#ranger.unlocated.filter((line) => line.region_bbox).map((line) => ({ bbox: line.region_bbox }));
+    const areas = this.#ranger.roughAreas.map((line) => ({ bbox: line.region_bbox }));
     const tied = this.#map.scene.arrays.filter((array) => array.at_tie).map(latLonOf);
     if ((areas.length || tied.length) && !sizes.has(EARTH)) sizes.set(EARTH, 0);
     if (this.#chosenSpace && !sizes.has(this.#chosenSpace)) sizes.set(this.#chosenSpace, 0);
@@ -293,7 +304,7 @@ class Page {
     if (this.#map.moved) return;
     const here = (each) => spaceOf(each) === space;
     const boxes = (regions.some(here) ? regions : areas).filter(here).map(boundsOf);
-    const points = this.#ranger.shown
+    const points = this.#ranger.placed
       .map(({ place }) => place)
       .filter(here)
       .map(latLonOf);
@@ -316,17 +327,22 @@ class Page {
 
   #renderBanners(regions) {
     const feed = this.#feed;
-    const heardS = feed?.heardS ?? this.#keptS;
+    const unanswered = feed?.live && this.#upkeep.trouble;
+    const heardS = unanswered ? unanswered.doneS : (feed?.heardS ?? this.#keptS);
     const quietS = heardS ? api.nowS() - heardS : Date.now() / 1000 - this.#openedS;
-    const lost = !feed?.live && (feed?.wasLive || (!feed && heardS) || quietS > FIRST_CONNECTION_S);
-    const [text, tone] = feed?.live ? ["Live", "good"] : lost ? ["Not live", "bad"] : ["Connecting", ""];
+    const lost = !this.#isLive && (feed?.wasLive || (!feed && heardS) || quietS > FIRST_CONNECTION_S);
+    const [text, tone] = this.#isLive ? ["Live", "good"] : lost ? ["Not live", "bad"] : ["Connecting", ""];
     Object.assign(byId("link"), { textContent: text, className: `pill ${tone}` });
     document.body.classList.toggle("lost", Boolean(lost));
     // The phone's clock has been set back if the last line seems yet to come.
     const howOld = quietS < -FIRST_CONNECTION_S ? "of unknown age" : `${duration(quietS)} old`;
     const age = heardS ? `What you see is ${howOld}.` : "Nothing has been loaded.";
     const cause = api.isUnavailable ? " The service is starting, or has no majority of its machines running." : "";
-    const trouble = feed?.isConnected ? " The page is catching up." : ` New sounds cannot reach you.${cause} Trying again…`;
+    const trouble = unanswered
+      ? ` New sounds reach you, but ${unanswered.name} may have changed: ${unanswered.failure ?? "the site is slow to answer"}. Trying again…`
+      : feed?.isConnected
+        ? " The page is catching up."
+        : ` New sounds cannot reach you.${cause} Trying again…`;
     say(byId("lost"), lost && age + trouble);
     const degraded = regions.filter((region) => region.state === "degraded" || region.state === "unconfirmed");
     const leftS = (this.#status?.expires ?? Infinity) - api.nowS();

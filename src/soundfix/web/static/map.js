@@ -50,7 +50,7 @@ export class SiteMap {
     own: null,
     summary: null,
     /** Sounds with no position yet, and the places where a test sound would help most. */
-    unlocated: [],
+    roughAreas: [],
     spots: [],
   };
   /** Whether the user has moved the map, after which it is no longer fitted to the site for them. */
@@ -389,7 +389,7 @@ export class SiteMap {
 
   #paintRoughAreas() {
     if (this.space !== EARTH) return;
-    for (const line of this.scene.unlocated.filter((each) => each.incident && each.region_bbox)) {
+    for (const line of this.scene.roughAreas) {
       const pen = this.#begin(toneOf(line.kind), 0.9, 2);
       pen.setLineDash([8, 6]);
       pen.strokeRect(...this.#box({ bbox: line.region_bbox }));

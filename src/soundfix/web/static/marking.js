@@ -8,6 +8,8 @@ import { covers, isNote, NOTE, wordsOf } from "./verdicts.js";
 const TONES = { seen: "other", confirmed: "good", false: "silent" };
 // A mark that takes longer than this is shown as not saved.
 const PATIENCE_MS = 3000;
+// After a take-back the button may come to name another ranger's verdict. An impatient tap must not end that.
+const REST_MS = 3000;
 
 const titleOf = (mark) => (isNote(mark) ? "Note" : mark.take_back ? "Taking back" : capital(mark.verdict));
 
@@ -17,7 +19,9 @@ export class Marking {
   /** The incident's cursor and verdicts as they were last drawn. The store may be ahead, or have dropped it. */
   #cursor = null;
   #verdicts = [];
+  #ruling;
   #lastTap = {};
+  #restsUntilMs = 0;
   #ranger;
   #sender;
 
@@ -25,12 +29,13 @@ export class Marking {
   constructor(ranger, page) {
     this.#ranger = ranger;
     this.#sender = new Sender((mark) => {
+      if (mark.ends !== undefined && mark.incident === this.#id) this.#restsUntilMs = performance.now() + REST_MS;
       ranger.store.addMark(mark);
       page.render();
     });
     const verdicts = byId("verdicts");
     for (const button of verdicts.children) button.onclick = () => this.#add(button.value);
-    byId("take-back").onclick = () => this.#awaitsVerdict() || this.#add("seen", { take_back: true });
+    byId("take-back").onclick = () => this.#mayTakeBack() && this.#add("seen", { take_back: true, ends: this.#ruling.time });
     byId("note-form").onsubmit = (event) => {
       event.preventDefault();
       this.saveNote();
@@ -46,6 +51,7 @@ export class Marking {
   select(id) {
     this.saveNote();
     [this.#id, this.#hasTapped, this.#cursor, this.#verdicts] = [id, false, null, []];
+    this.#restsUntilMs = 0;
   }
 
   /** Resolves once what has been typed is saved, with every mark before it. */
@@ -64,8 +70,8 @@ export class Marking {
     for (const button of byId("verdicts").children)
       Object.assign(button, { disabled, ariaPressed: !disabled && button.value === ruling?.verdict });
     const decided = !disabled && ruling?.verdict !== "seen" && ruling?.verdict;
-    // A take-back would end the verdict that is on its way, and not the one that the button names.
-    byId("take-back").disabled = this.#awaitsVerdict();
+    this.#ruling = decided ? ruling : undefined;
+    byId("take-back").disabled = !this.#mayTakeBack();
     say(byId("take-back"), decided && `Take back ${capital(decided)}`);
     for (const node of ["verdicts", "take-back"].map(byId))
       settle(node, `${this.#id} ${disabled} ${decided || ""} ${node.offsetTop}`);
@@ -88,8 +94,10 @@ export class Marking {
     fill(byId("marks"), store.marksOf(this.#id).map(row).reverse());
   }
 
-  #awaitsVerdict() {
-    return unsentMarks().some(({ incident, wish, held }) => incident === this.#id && wish.verdict !== "seen" && !held);
+  /** While a verdict or a take-back is on its way, the verdict that the button names is about to change. */
+  #mayTakeBack() {
+    const isOnItsWay = ({ incident, wish, held }) => incident === this.#id && (wish.verdict !== "seen" || wish.take_back) && !held;
+    return Boolean(this.#ruling) && performance.now() >= this.#restsUntilMs && !unsentMarks().some(isOnItsWay);
   }
 
   /** Say which marks are not saved, for as long as they are not. */

@@ -2,7 +2,6 @@
 
 import { Alarm } from "./alarm.js";
 import { BRIEF, get, nowS, save } from "./api.js";
-import { cautionsOf } from "./cautions.js";
 import { ALERT_KINDS, byId, capital, coordinates, duration, fillFacts, metres, moment, say, toneOf } from "./dom.js";
 import { countOf, IncidentList } from "./list.js";
 import { Marking } from "./marking.js";
@@ -13,6 +12,7 @@ import { Store } from "./store.js";
 
 const PAGE = 200;
 const ROWS = 50;
+const TONES = [...ALERT_KINDS, "other"];
 const FILTERS = ["span", "since", "until", "gunshot", "chainsaw", "other", "show-false"];
 // With more summaries in doubt than this, it is quicker to load them all again.
 const MAX_REFRESHES = 20;
@@ -24,7 +24,7 @@ const RECENT_MARKS_S = 86400;
 // An incident that has had no sound for this long has probably ended.
 const PAUSE_S = 3;
 const VAGUE_TIME_S = 10;
-const SUMMARY = { timeoutMs: 15000 };
+export const SUMMARY = { timeoutMs: 15000 };
 const ABSENCES = {
   retracted: ["Withdrawn", "Its sounds have been retracted, or now belong to another incident."],
   elsewhere: ["In another section", "The sound was real, but it proved to lie outside your sections."],
@@ -35,7 +35,7 @@ export class Ranger {
   store = new Store();
   /** The incidents that pass the filters, newest first. */
   shown = [];
-  /** The lines of sounds with no position yet that pass them. */
+  /** The lines of sounds with no incident yet that pass them. */
   unlocated = [];
   selected = null;
   #span = chosenSpan() ?? { lastS: 0 };
@@ -49,6 +49,9 @@ export class Ranger {
   #isLimited = false;
   #loadedBox;
   #loadedChoice;
+  /** What the filters were when the list was loaded: in `words`, and as its `span` and the ticked `tones`. */
+  #loadedFor = null;
+  #isRestored = false;
   /** An incident that was opened by its id, until the service has said what it is. */
   #awaited = null;
   #marksSinceS = 0;
@@ -119,13 +122,31 @@ export class Ranger {
     return { rows: this.#rows, scrollTop: this.selected === null ? byId("incidents").scrollTop : this.#listPlace.scrollTop };
   }
 
-  /** Keep what is on show, for a page that opens with no network. */
-  save() {
-    return this.store.save(this.shown.filter(({ id }, index) => index < PAGE || id === this.selected));
+  /** The incidents on show that have a position. */
+  get placed() {
+    return this.shown.filter(({ isPlaced }) => isPlaced);
   }
 
+  /** The `kind` and the `region_bbox` of those that have only a rough area. */
+  get roughAreas() {
+    return this.shown.map(({ place }) => place).filter(({ status, region_bbox: area }) => status === "delayed" && area);
+  }
+
+  /** Keep the list that was last loaded, whatever has been chosen since, for a page that opens with no network. */
+  save() {
+    const all = [...this.store.incidents.values()].sort((a, b) => b.lastS - a.lastS);
+    const listed = all.filter(({ id, kind }) => this.#loadedFor.tones.includes(toneOf(kind)) || id === this.selected);
+    const kept = listed.filter(({ id }, index) => index < PAGE || id === this.selected);
+    const trimmed = Boolean(this.#next) || this.store.trimmed || kept.length < listed.length;
+    return { ...this.store.save(kept), loadedFor: this.#loadedFor, trimmed };
+  }
+
+  /** A list that release 0.8.0 saved does not say what it was loaded for. */
   restore(saved) {
     this.store.restore(saved);
+    this.store.trimmed = saved.trimmed ?? false;
+    [this.#loadedFor, this.#span] = [saved.loadedFor ?? null, saved.loadedFor?.span ?? this.#span];
+    this.#isRestored = true;
   }
 
   get live() {
@@ -148,16 +169,19 @@ export class Ranger {
   async load(heard) {
     const [span, store, askedS] = [chosenSpan() ?? this.#span, new Store(), nowS()];
     const choice = choiceNow();
+    const loadedFor = { words: filtersInWords(this.section), span, tones: TONES.filter((tone) => byId(tone).checked) };
     const query = { ...timesOf(span), ...this.kinds, ...this.ground, order: "newest", limit: PAGE };
-    const [page, { events }, { marks }, takeMissed] = await Promise.all([
+    const [page, { events }, shots, { marks }, takeMissed] = await Promise.all([
       get("incidents", query),
       get("events", query),
+      // A saw soon fills a page of events, and must not crowd out a shot that has no incident yet.
+      byId("gunshot").checked ? get("events", { ...query, kind: "gunshot", except_kind: undefined }) : { events: [] },
       get("marks", { since: askedS - RECENT_MARKS_S }),
       this.news.missed(heard, this.ground),
     ]);
     for (const mark of marks) store.addMark(mark);
     for (const summary of page.incidents) store.addSummary(summary);
-    for (const line of events) if (line.status === "delayed") store.addLine(line);
+    for (const line of [...events, ...shots.events]) if (line.status === "delayed" && !line.incident) store.addLine(line);
     return () => {
       store.carryOver(this.selected, this.store);
       if (this.#isFilterNew || query.bbox !== this.#loadedBox) this.#list.release();
@@ -165,6 +189,7 @@ export class Ranger {
       this.#rows = this.#isFilterNew ? ROWS : Math.min(this.#rows, PAGE);
       [this.#span, this.store, this.#marksSinceS] = [span, store, askedS];
       [this.#isFilterNew, this.#loadedBox, this.#loadedChoice] = [false, query.bbox, choice];
+      [this.#loadedFor, this.#isRestored] = [loadedFor, false];
       this.#next = page.next && { ...query, page: page.next };
     };
   }
@@ -232,9 +257,9 @@ export class Ranger {
   }
 
   #arrive(id) {
-    const incident = this.store.incidents.get(id);
-    const [area, isWanted] = [this.store.unplaced.get(id)?.region_bbox, this.#awaited === null || this.#isAwaitedWanted];
-    if (isWanted && (incident || area)) this.#page.goTo(incident?.place ?? { bbox: area });
+    const { isPlaced, place } = this.store.incidents.get(id) ?? {};
+    const isWanted = this.#awaited === null || this.#isAwaitedWanted;
+    if (isWanted && (isPlaced || place?.region_bbox)) this.#page.goTo(isPlaced ? place : { bbox: place.region_bbox });
     [this.#awaited, this.#isAwaitedWanted] = [null, false];
   }
 
@@ -286,7 +311,7 @@ export class Ranger {
 
   /** Whether the incidents that are loaded are of other times, or another section, than are now chosen. */
   #isChoiceAwaited() {
-    return this.#isFilterNew && this.#loadedChoice !== choiceNow();
+    return this.#isFilterNew && !this.#isRestored && this.#loadedChoice !== choiceNow();
   }
 
   #renderList() {
@@ -294,6 +319,8 @@ export class Ranger {
     this.#list.render(store, shown.slice(0, this.#rows), unlocated, this.live);
     if (this.#scrollTopDue && shown.length) [byId("incidents").scrollTop, this.#scrollTopDue] = [this.#scrollTopDue, 0];
     const { since, until } = this.#span;
+    const words = this.#isRestored && this.#loadedFor?.words;
+    say(byId("saved-as"), words && words !== filtersInWords(this.section) && `This is only the list that was last saved: ${words}.`);
     byId("more").hidden = this.#isFilterNew || (!this.#next && shown.length <= this.#rows);
     if (this.#isFilterNew) return void (byId("count").textContent = "Waiting for the site to send these…");
     byId("count").textContent =
@@ -307,23 +334,23 @@ export class Ranger {
       this.store.incidents.get(this.selected),
       this.store.rulingMark(this.selected),
     ];
-    const unplaced = !incident && this.store.unplaced.get(this.selected);
+    const place = incident?.isPlaced ? incident.place : undefined;
+    const doubt = incident && !place ? `. ${whereabouts(incident.place)}` : "";
     const [title, text] = incident
-      ? [capital(incident.kind), `Last heard ${duration(nowS() - incident.lastS)} ago, ${moment(incident.lastS)}`]
-      : unplaced?.status === "delayed"
-        ? [capital(unplaced.kind), `Heard ${moment(unplaced.last_time)}. ${whereabouts(unplaced)}`]
-        : this.#awaited !== null
-          ? ["Loading…", ""]
-          : ABSENCES[unplaced?.status ?? "retracted"];
+      ? [capital(incident.kind), `Last heard ${duration(nowS() - incident.lastS)} ago, ${moment(incident.lastS)}${doubt}`]
+      : this.#awaited !== null
+        ? ["Loading…", ""]
+        : ABSENCES[this.store.unplaced.get(this.selected)?.status ?? "retracted"];
     [byId("detail-title").textContent, byId("detail-when").textContent] = [title, text];
     byId("detail").className = incident ? toneOf(incident.kind) : "silent";
-    const { lat, lon, ellipse } = incident?.place ?? {};
+    const { lat, lon, ellipse } = place ?? {};
     const href = `geo:${lat},${lon};u=${Math.ceil(ellipse?.semi_major_m)}?q=${lat},${lon}`;
     Object.assign(byId("navigate"), lat === undefined ? { hidden: true } : { hidden: false, href });
-    say(byId("way"), incident && this.position.wayTo(incident.place));
-    const cautions = incident?.cautions ?? (unplaced?.status === "delayed" ? cautionsOf(unplaced) : []);
+    say(byId("way"), place && this.position.wayTo(place));
+    const cautions = incident?.cautions ?? [];
     say(byId("cautions"), capital(cautions.map(({ brief }) => brief).join(", ")));
-    const where = incident ? coordinates(incident.place) : "";
+    const where = place ? coordinates(place) : "";
+    byId("copy").disabled = !place;
     if (byId("coordinates").value !== where) byId("coordinates").value = where;
     this.marking.render();
     fillFacts(byId("facts"), incident ? facts(incident, mark) : {});
@@ -372,6 +399,12 @@ function chosenSpan() {
 
 const choiceNow = () => ["span", "since", "until", "section"].map((id) => byId(id).value).join("\n");
 
+function filtersInWords(section) {
+  const span = byId("span").value === "custom" ? `from ${byId("since").value || "dusk"} to ${byId("until").value || "now"}` : byId("span").selectedOptions[0].text;
+  const kinds = TONES.filter((tone) => byId(tone).checked).join(" and ") || "no";
+  return [span.replace("Live: ", "").toLowerCase(), `${kinds} sounds`, section && `section ${section}`].filter(Boolean).join(", ");
+}
+
 const rowOf = (id) => [...byId("list").children].find((row) => row.dataset.id === id);
 
 const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - span.lastS });
@@ -379,23 +412,24 @@ const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - s
 const whereabouts = ({ region_bbox: area }) =>
   `Its place is not known yet${area ? ", but it is somewhere in the dashed area" : ""}.`;
 
-function facts({ id, place, count, cautions, surest, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
+function facts({ id, isPlaced, place, count, cautions, surest, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
   const isTimeVague = Math.max(firstS - earliestS, latestS - lastS) > VAGUE_TIME_S;
-  const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse;
+  const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse ?? {};
+  const word = mark?.ends === undefined ? mark?.verdict : "verdict taken back";
   return {
-    "95% ellipse": `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
+    "95% ellipse": isPlaced && `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
     Confidence: surest.confidence && `${Math.round(100 * surest.confidence)}% that it is of this kind`,
     Level: surest.source_db && `${surest.source_db} dB at 1 m`,
     Time: isTimeVague && `Not sure: between ${moment(earliestS)} and ${moment(latestS)}`,
     Moving: place.sort === "moving" && "This is where it was last heard",
     ...Object.fromEntries(cautions.map(({ fact }) => fact)),
-    Delayed: delayed && "Located late, or in a degraded region",
-    Marked: mark && `${capital(mark.verdict)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,
+    Delayed: isPlaced && delayed && "Located late, or in a degraded region",
+    Marked: mark && `${capital(word)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,
     Corrected:
       summary?.as_published &&
       `By newer ties or a newer map. It was first given as ${coordinates(summary.as_published)}`,
-    Map: place.lat === undefined && "Not tied to the Earth, so there is no latitude or longitude",
+    Map: isPlaced && place.lat === undefined && "Not tied to the Earth, so there is no latitude or longitude",
     Incident: `${id}, region ${place.region}`,
   };
 }

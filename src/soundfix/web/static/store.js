@@ -13,6 +13,8 @@ const APART_M = 150;
 /** An event's id is the cursor of its first line. */
 export const idNumber = (id) => parseInt(id.slice(1), 36);
 
+const isStanding = ({ status }) => status === "located" || status === "delayed";
+
 class Incident {
   summary = null;
   events = new Map();
@@ -21,10 +23,19 @@ class Incident {
     this.id = id;
   }
 
+  /** Whether it has a position. If not, its `place` has only a region, and perhaps a rough area. */
+  get isPlaced() {
+    return this.place.status === "located";
+  }
+
   /** Work out kind, place, firstS, lastS and their bounds, count, cautions, surest, delayed, cursor and joined. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
+    const parts = [summary, ...newer].filter(Boolean);
+    // As in the service, sounds with no position are only counted once any has one.
+    const located = parts.filter(({ status }) => status === "located");
+    const all = located.length ? located : parts;
     // A source may move on in small steps, so a later event that lies elsewhere replaces a sharper one.
     const agree = (a, b) =>
       Math.hypot(a.x - b.x, a.y - b.y) <= Math.hypot(a.ellipse.semi_major_m, b.ellipse.semi_major_m);
@@ -33,14 +44,12 @@ class Incident {
     const later = (a, b) => (b.time >= (a.time ?? a.last_time) ? b : a);
     const isStill = (a, b) => a.sort !== "moving" && b.sort !== "moving" && agree(a, b);
     const better = (a, b) => (b.frame !== a.frame ? b : (isStill(a, b) ? sharper : later)(a, b));
-    const times = newer.map((event) => event.time);
-    this.place = [...(summary ? [summary] : []), ...newer].reduce(better);
+    this.place = all.reduce(located.length ? better : later);
     // As in the service, a saw is not renamed by the sounds that its detectors took for something else.
-    this.kind = [summary, ...newer].some((each) => each?.kind === "chainsaw") ? "chainsaw" : this.place.kind;
-    this.firstS = Math.min(summary?.first_time ?? Infinity, ...times);
-    this.lastS = Math.max(summary?.last_time ?? -Infinity, ...times);
+    this.kind = all.some((each) => each.kind === "chainsaw") ? "chainsaw" : this.place.kind;
+    this.firstS = Math.min(...all.map((each) => each.first_time ?? each.time));
+    this.lastS = Math.max(...all.map((each) => each.last_time ?? each.time));
     const isNew = (event) => !summary || idNumber(event.event) > Number(summary.cursor);
-    const all = [summary, ...newer].filter(Boolean);
     this.earliestS = Math.min(this.firstS, ...all.map((each) => each.time_earliest ?? Infinity));
     this.latestS = Math.max(this.lastS, ...all.map((each) => each.time_latest ?? -Infinity));
     this.count = (summary?.events ?? 0) + newer.filter(isNew).length;
@@ -58,15 +67,15 @@ class Incident {
       (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),
       summary ?? newer[0],
     ).cursor;
-    this.joined = Math.max(Number(summary?.joined_cursor ?? 0), ...newer.map((event) => event.joined));
+    this.joined = Math.max(...all.map((each) => each.joined ?? Number(each.joined_cursor ?? 0)));
   }
 }
 
 export class Store {
   incidents = new Map();
-  /** Events that have no position yet, by id. */
+  /** Events that have neither a position nor an incident yet, by id. */
   unlocated = new Map();
-  /** The summary of each incident that has no position, yet or any more, once that has been fetched.
+  /** The summary of each incident that has no sounds any more, once that has been fetched.
    *
    * Its status is "unknown" if the service has none for this token, or "elsewhere" if the feed has said why.
    */
@@ -94,7 +103,7 @@ export class Store {
     return this.marksOf(id).filter((mark) => !isNote(mark));
   }
 
-  /** What a mark must cover of an incident, which need not have a position. It is undefined if that is not known. */
+  /** What a mark must cover of an incident, which may have been withdrawn. It is undefined if that is not known. */
   soundsOf(id) {
     const { cursor, last_time: lastS } = this.unplaced.get(id) ?? {};
     return this.incidents.get(id) ?? (cursor && { id, cursor, lastS, joined: 0 });
@@ -152,7 +161,7 @@ export class Store {
     const known = this.marksOf(incident.id);
     this.#marks.set(incident.id, summary.marks ?? []);
     for (const mark of known) this.addMark(mark, incident.id);
-    const leftNoEvents = summary.status !== "located";
+    const leftNoEvents = !isStanding(summary);
     if (leftNoEvents) this.unplaced.set(incident.id, summary);
     else this.unplaced.delete(incident.id);
     if (!leftNoEvents && !isFresh && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
@@ -171,10 +180,13 @@ export class Store {
 
   addLine(line) {
     const before = this.incidents.get(this.#incidentOf.get(line.event));
-    const after = line.status === "located" ? this.#incident(line.incident) : undefined;
+    const isFirstSeen = !this.incidents.has(line.incident);
+    const after = isStanding(line) && line.incident ? this.#incident(line.incident) : undefined;
+    // An incident that began before this sound may have a position that the page has not loaded.
+    if (after && isFirstSeen && line.status === "delayed" && idNumber(after.id) < idNumber(line.event)) this.stale.add(after.id);
     const formerId = before?.id ?? this.unlocated.get(line.event)?.incident ?? line.incident;
     this.unlocated.delete(line.event);
-    if (line.status === "delayed") this.unlocated.set(line.event, line);
+    if (line.status === "delayed" && !after) this.unlocated.set(line.event, line);
     line.joined = (before === after && before?.events.get(line.event).joined) || Number(line.cursor);
     const asked = this.incidents.get(this.asking);
     if (line.revision > 1 && asked && (asked === before || asked.summary?.last_event === line.event))
@@ -228,18 +240,18 @@ export class Store {
     for (const incident of known ? [known] : [...this.incidents.values()]) {
       const { id, summary } = incident;
       if (!summary || Number(line.cursor) <= Number(summary.cursor)) continue;
-      if (summary.events === 1 && summary.last_event === line.event) {
+      const [number, hasNoPlace] = [idNumber(line.event), summary.status === "delayed"];
+      if (summary.events === 1 && (hasNoPlace ? number === idNumber(id) : summary.last_event === line.event)) {
         // It was of this event alone.
-        if (id === line.incident && line.status === "located") line.joined = Number(summary.joined_cursor);
+        if (id === line.incident && isStanding(line)) line.joined = Number(summary.joined_cursor);
         incident.summary = null;
         this.#passMarks(id, line);
-        if (id !== line.incident || line.status !== "located") this.#settle(incident);
-      } else if (idNumber(line.event) <= Number(summary.cursor)) {
+        if (id !== line.incident || !isStanding(line)) this.#settle(incident);
+      } else if (number <= Number(summary.cursor)) {
         const during = summary.first_time - 1 <= line.time && line.time <= summary.last_time + 1;
-        const near = during && Math.hypot(summary.x - line.x, summary.y - line.y) < APART_M;
+        const near = during && (hasNoPlace || Math.hypot(summary.x - line.x, summary.y - line.y) < APART_M);
         // A sound that has gone to another section comes with no time and no place.
-        const number = idNumber(line.event);
-        const among = line.elsewhere && idNumber(id) <= number && number <= idNumber(summary.last_event);
+        const among = line.elsewhere && idNumber(id) <= number && (hasNoPlace || number <= idNumber(summary.last_event));
         if (known || near || among || id === line.incident) this.stale.add(id);
         if (near) this.#passMarks(id, line);
       }
@@ -248,7 +260,7 @@ export class Store {
 
   /** Only the service knows whether an incident's marks go with a sound that leaves it. */
   #passMarks(id, line) {
-    const heir = line.status === "located" ? line.incident : this.#incidentOf.get(line.merged_into);
+    const heir = isStanding(line) ? line.incident : this.#incidentOf.get(line.merged_into);
     if (!heir || heir === id) return;
     this.#heirs.set(id, heir);
     if (this.marksOf(id).length) this.stale.add(heir);

@@ -11,13 +11,16 @@ export const decides = (mark) => !isNote(mark) && !mark.keeps_verdict;
 export const covers = (mark, { lastS, joined }) =>
   mark.cursor === undefined ? !(lastS > mark.time) : joined <= Number(mark.cursor);
 
+/** The label decides only where a token is not known. */
+const shareAuthor = (a, b) => (a.token && b.token ? a.token === b.token : a.by === b.by && (a.by !== "" || a.token === b.token));
+
 /** Return the marks less the verdicts that were taken back, each with its author's earlier ones. */
 export function inEffect(marks) {
   const isVerdict = (mark) => decides(mark) && mark.verdict !== "seen";
   return marks.reduce((kept, mark) => {
     if (mark.ends === undefined) return [...kept, mark];
-    const authors = kept.filter((each) => each.time === mark.ends && isVerdict(each)).map(({ by }) => by);
-    const isEnded = (each) => isVerdict(each) && authors.includes(each.by) && each.time <= mark.ends;
+    const named = kept.filter((each) => each.time === mark.ends && isVerdict(each));
+    const isEnded = (each) => isVerdict(each) && each.time <= mark.ends && named.some((other) => shareAuthor(each, other));
     return [...kept.filter((each) => !isEnded(each)), { ...mark, keeps_verdict: true }];
   }, []);
 }
