@@ -5,7 +5,12 @@ name: soundfix
 services:
   soundfix:
     build: {context: .., dockerfile: deploy/Containerfile}
-    command: up --dir /site --host 0.0.0.0 --port 8401 --plain-http
+    # The node itself is the container's command, so that the engine starts it again if it ends.
+    entrypoint: [sh, -c]
+    command:
+      - >-
+        test -e /site/cluster.json || soundfix init /site 127.0.0.1 --data /site;
+        exec soundfix node --settings /site/soundfix.toml --name n1 --host 0.0.0.0 --port 8401 --plain-http
     init: true
     ports: ["127.0.0.1:8401:8401"]
     restart: unless-stopped

@@ -296,3 +296,39 @@ def test_a_fast_clock_leaves_no_false_age_on_what_was_taken_before_the_node_was_
     ages_s = []
     held_s = asyncio.run(main())
     assert ages_s == [pytest.approx(waited_s, abs=held_s + 1)]
+
+
+@pytest.mark.parametrize(
+    ("error_s", "was_ready", "is_stamped", "has_age"),
+    [(-600, True, False, True), (-600, False, True, False), (0, False, True, True)],
+)
+def test_a_clock_that_was_wrong_while_an_uplink_was_held_gives_it_no_false_age(
+    tmp_path, monkeypatch, error_s, was_ready, is_stamped, has_age
+):
+    class Outvoting(Service):
+        def now_s(self):
+            return time.time()
+
+        async def submit(self, reports, sender):
+            ages_s.update((each.seq, each.age_s) for each in reports)
+            return await super().submit(reports, sender)
+
+    async def main():
+        true_zero_s, message = hold.uptime_zero_s(), json.loads(chirpstack(frame(2)))
+        with monkeypatch.context() as wrong:
+            for module in ("hold", "uplinks"):
+                wrong.setattr(f"soundfix.connectors.{module}.uptime_zero_s", lambda: true_zero_s + error_s)
+            async with node(tmp_path) as uplinks:
+                if was_ready:
+                    take(uplinks, "oak", 1)
+                    await drain(uplinks, Outvoting())
+                if is_stamped:
+                    message["rxInfo"][0]["nsTime"] = datetime.now(UTC).isoformat()
+                arrival = uplinks.read("chirpstack", json.dumps(message).encode(), GATEWAY)
+                uplinks.take(arrival._replace(heard_s=arrival.heard_s - 20), GATEWAY)
+        async with node(tmp_path) as uplinks:
+            await drain(uplinks, Outvoting())
+
+    ages_s, began_s = {}, time.time()
+    asyncio.run(main())
+    assert ages_s[2] == (pytest.approx(20, abs=time.time() - began_s + 1) if has_age else None)

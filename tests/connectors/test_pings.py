@@ -17,9 +17,11 @@ from tests.support.web.scripted import Node, wait_for
 
 
 class Monitor(HttpServer):
+    body = b"OK"
+
     def answer(self, request, body):
         self.last = request.command, request.path
-        return 200, None
+        return 200, self.body
 
 
 def test_a_node_keeps_calling_and_a_monitor_that_refuses_is_a_problem(tmp_path, monkeypatch):
@@ -38,7 +40,9 @@ def test_a_node_keeps_calling_and_a_monitor_that_refuses_is_a_problem(tmp_path, 
         monitor.status = 404
         wait_for(lambda: b"it answered 404" in problems())
         assert b"hush" not in problems()
-        monitor.status = None
+        monitor.status, monitor.body = None, b"OK (not found)"
+        wait_for(lambda: b"it knows no such check" in problems())
+        monitor.body = b"OK (rate limited)"
         wait_for(lambda: b"ping_url" not in problems())
 
 

@@ -61,6 +61,7 @@ def check(folder, count, test):
             for name in (node.name for node in nodes):
                 (folder / name).mkdir()
                 network.uplinks[name] = uplinks = Uplinks(folder / name, {}, CollectorRegistry())
+                uplinks.hold.note_clock(hold.uptime_zero_s())  # It was in service before the outage.
                 network.holders[name] = Holders(SimpleNamespace(nodes=nodes, replicas=nodes), name, network)
                 await stack.enter_async_context(uplinks.hold.running())
                 await stack.enter_async_context(running(exchange_uplinks(uplinks, network.holders[name])))

@@ -29,6 +29,8 @@ from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 
 ROOM_REPORTS = 200_000
 """Many hours of what LoRaWAN can carry."""
+AGREEING_S = 2.0
+"""Two clocks that are set from a time server are this near."""
 # The log usually has an uplink sooner than this, and it then costs the disk nothing.
 _WRITE_AFTER_S = 0.1
 _LEAD_STEP_S = 0.5  # A lead is written again only once it has changed by this much.
@@ -93,6 +95,8 @@ class Hold:
         self._leads_s: dict[str, float] = {}
         self._written_leads_s: dict[str, float] = {}
         """By sender and clock: how far the wall clock is ahead of that. Only it outlasts a reboot."""
+        self._checked_zeros_s: tuple[float, float] | None = None
+        """The true time at an uptime of 0 when that was last known, and what the wall clock gave for it."""
         self._disk = ThreadPoolExecutor(1, "hold")
         self._progress: asyncio.Event | None = None
 
@@ -129,6 +133,17 @@ class Hold:
             self._leads_s.pop(key, None)
         elif abs(lead_s + uptime_zero_s() - self._leads_s.get(key, math.inf)) > _LEAD_STEP_S:
             self._leads_s[key] = lead_s + uptime_zero_s()
+
+    def note_clock(self, zero_s: float) -> None:
+        """Take the true time at an uptime of 0. The disk gets no time of hearing until that is known."""
+        self._checked_zeros_s = zero_s, uptime_zero_s()
+
+    @property
+    def true_zero_s(self) -> float | None:
+        """What `note_clock` was given, unless the wall clock has since jumped to some other time."""
+        zeros_s, wall_s = self._checked_zeros_s or (), uptime_zero_s()
+        # Such a jump may mean that the machine was suspended, which its uptime does not count.
+        return zeros_s[0] if zeros_s and any(abs(wall_s - each) < AGREEING_S for each in zeros_s) else None
 
     def take(self, uplink: Uplink, *, is_copy: bool = False) -> Held:
         """Hold an uplink, unless it is held already. Raises `Overloaded` if there is no room for it."""
@@ -225,9 +240,10 @@ class Hold:
         removed, self._unremoved = self._unremoved, {}
         for uplink in added:
             del self._unwritten[uplink]
-        booted_s, leads_s = uptime_zero_s(), dict(self._leads_s)
+        booted_s, leads_s = self.true_zero_s, dict(self._leads_s)
         times_s = {
-            each: held.checked_heard_s and held.checked_heard_s + booted_s for each, held in added.items()
+            each: booted_s and held.checked_heard_s and held.checked_heard_s + booted_s
+            for each, held in added.items()
         }
         try:
             await asyncio.wrap_future(self._disk.submit(self._file.change, removed, times_s, leads_s))

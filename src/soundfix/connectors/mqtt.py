@@ -38,7 +38,7 @@ from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.access import client_tls, renewable_secret
 from soundfix.connectors.envelopes import Opened, read_uplink
 from soundfix.connectors.hold import Held
-from soundfix.connectors.mqtt_breaks import Breaks
+from soundfix.connectors.mqtt_breaks import Breaks, Resent
 from soundfix.connectors.mqtt_link import (
     BrokerError,
     Link,
@@ -403,7 +403,7 @@ class _Connection:
             self._complaints = _Complaints(self._settings.name)
             if lasting:
                 self._tidied = {chosen}
-                self.breaks.resumed(terms.has_session, link.num_kept)
+                self.breaks.resumed(terms.has_session, link.num_kept, Resent.of(link, self._settings.server))
             if not is_spare:
                 self.breaks.group = None if chosen == self.session.topic else self._group
             self.breaks.subscribed(link)

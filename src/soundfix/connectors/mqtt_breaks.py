@@ -5,14 +5,19 @@ room in that session's queue. One node's break loses nothing while another takes
 node shares its breaks through the log, where they are compared.
 """
 
+import contextlib
 import math
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from soundfix.cluster.files.settings import RadioServer
 from soundfix.cluster.service import Service
+from soundfix.connectors.envelopes import Opened, read_uplink
+from soundfix.connectors.mqtt_link import Link
+from soundfix.model.errors import InputError
 
 _PREFIX = "mqtt-breaks/"
 _SHOWN_S = 3600.0  # A loss is a problem for this long, as a device's is.
@@ -20,6 +25,8 @@ _COVERED_S = 15.0  # By then a node that is down has been taken out of its group
 _MOST_KEPT = 32
 _LEAST_QUEUE = 100  # Mosquitto 1 kept so many messages for a session by default. Most brokers keep 1,000.
 _QUEUE_SLACK = 0.02  # Some live uplinks come with those that were kept.
+# Uplinks have stopped if none has come in so many of their usual gaps, and for so long.
+_SILENT_GAPS, _LEAST_SILENCE_S = 20, 3.0
 
 _Span = tuple[float, float]
 Cause = Literal["qos_0", "forgotten", "overflowed", "emptied"]
@@ -41,6 +48,33 @@ class _Shared(msgspec.Struct, frozen=True):
     def way(self, node: str) -> int | str:
         """Return the way in to which the node belongs. The broker gives each uplink once to each way."""
         return node if self.group is None else self.group
+
+
+class Resent(NamedTuple):
+    """The messages that a broker had sent into a dead connection, as after a power cut, and sends again."""
+
+    num_messages: int
+    stamps_s: list[float]
+    """The radio server's times of the first and the last, if they have any."""
+
+    @classmethod
+    def of(cls, link: Link, server: RadioServer) -> "Resent":
+        stamps_s = []
+        for payload in link.resent_payloads:
+            with contextlib.suppress(InputError):
+                if isinstance(found := read_uplink(server, payload), Opened) and found.stamped_s is not None:
+                    stamps_s.append(found.stamped_s)
+        return cls(link.num_resent, stamps_s)
+
+    def fills_queue(self, num_kept: int) -> bool:
+        """A broker keeps these past its limit, and then nothing else. So they end early, and none follows."""
+        if self.num_messages < _LEAST_QUEUE or num_kept > (1 + _QUEUE_SLACK) * self.num_messages:
+            return False
+        if len(self.stamps_s) < 2:
+            return True
+        first_s, last_s = self.stamps_s
+        usual_gap_s = (last_s - first_s) / self.num_messages
+        return abs(time.time() - last_s) > max(_SILENT_GAPS * usual_gap_s, _LEAST_SILENCE_S)
 
 
 class Breaks:
@@ -78,9 +112,10 @@ class Breaks:
             if self.group is None:
                 self._add(stopped_s, self._first_s)
 
-    def resumed(self, has_session: bool, num_kept: int) -> None:
+    def resumed(self, has_session: bool, num_kept: int, resent: Resent | None = None) -> None:
         """The lasting session is subscribed, and the broker has first sent so many messages."""
-        cause: Cause = "overflowed" if _fills_queue(num_kept) else "qos_0" if has_session else "forgotten"
+        is_full = _fills_queue(num_kept) or (resent is not None and resent.fills_queue(num_kept))
+        cause: Cause = "overflowed" if is_full else "qos_0" if has_session else "forgotten"
         if self._session_left_s is None:
             self._first_cause = cause
         elif cause != "qos_0":

@@ -78,6 +78,10 @@ class Link(asyncio.Protocol):
         """Whether its session outlasts it."""
         self.num_kept = self.num_acknowledged = 0
         """How many messages have come at QoS 1, and how many of them have been acknowledged."""
+        self.num_resent = 0
+        """How many of them the broker had sent into an earlier connection."""
+        self.resent_payloads: list[bytes] = []
+        """Those of the first and the last of these."""
         self.window = Window()
         self.heard_s = time.monotonic()
         """When anything last came."""
@@ -195,6 +199,9 @@ class Link(asyncio.Protocol):
             kind, rest = first_byte >> 4, bytes(unread[start:at])
             if kind == PacketTypes.PUBLISH:
                 messages.append(self._message(rest, bool(first_byte & 0x06)))
+                if first_byte & 0x08:  # This is MQTT's flag DUP.
+                    self.num_resent += 1
+                    self.resent_payloads[1:] = [messages[-1].payload]
             elif kind in (PacketTypes.CONNACK, PacketTypes.SUBACK, PacketTypes.UNSUBACK) and length >= 2:
                 self._answers.put_nowait(rest)
             elif kind == PacketTypes.DISCONNECT and rest:

@@ -16,6 +16,7 @@ from soundfix.connectors.problems import PING_FAILING_KEY
 
 _PING_EVERY_S = 60.0
 _RETRY_S = 10.0
+_UNKNOWN_CHECK = b"OK (not found)"  # healthchecks.io answers so, with the status 200.
 
 _logger = logging.getLogger(__name__)
 
@@ -54,7 +55,9 @@ class Pinger(HttpTool):
     async def _ping(self, url: str) -> bool:
         failure = None
         try:
-            (await self._call("GET", url, {}, None)).check()
+            (answer := await self._call("GET", url, {}, None)).check()
+            if answer.body.strip() == _UNKNOWN_CHECK:
+                raise Undelivered("it knows no such check, so the URL is mistyped or the check was deleted")
         except Undelivered as error:
             failure = f"The monitor at `site.ping_url` is not reached: {error}".encode()
         if failure != self._service.known_values(PING_FAILING_KEY).get(PING_FAILING_KEY):

@@ -26,7 +26,7 @@ from soundfix.cluster.serving.lanes import RECORD_REPORTS
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink
-from soundfix.connectors.hold import Held, Hold, uptime_zero_s
+from soundfix.connectors.hold import AGREEING_S, Held, Hold, uptime_zero_s
 from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
@@ -44,7 +44,6 @@ from soundfix.store.uplink_file import HOLD_FILE, Uplink
 _RETRY_S = 0.2
 _DEFERRED_S = 10.0
 _LEAST_AGE_S = 0.05  # A shorter age is lost in the radio's own spread, and is not worth its room in the log.
-_AGREEING_S = 2.0  # A machine's clock that is set from a time server is this near to the service's.
 _BARRED = (REVOKED, NOT_ITS_ARRAY)
 
 
@@ -77,6 +76,8 @@ class Uplinks:
         note_damage = functools.partial(self.faults.note, HOLD_FILE, None)
         self.hold = Hold(folder, lambda held: self._put(_Queue(held.uplink.sender), [held]), note_damage)
         self.outcomes = Counter("soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry)
+        for outcome in ("stored", "ignored", "bad", "dropped"):
+            self.outcomes.labels(outcome)  # Prometheus sees no increase in a series that begins at 1.
         self._brokers = brokers
         self._clocks = dict[str, ServerClock]()
         self._batteries = LRUCache[tuple[str, str], float](MAX_ARRAYS)
@@ -111,6 +112,9 @@ class Uplinks:
             return None
         now_s, waited_s, zero_s = time.monotonic(), 0.0, None
         if found.stamped_s is not None:
+            # Until the service's clock is known, a server that agrees with this machine's vouches for it.
+            if self.hold.true_zero_s is None and abs(now_s + uptime_zero_s() - found.stamped_s) < AGREEING_S:
+                self.hold.note_clock(uptime_zero_s())
             if (clock := self._clocks.get(sender.name)) is None:
                 clock = self._clocks[sender.name] = ServerClock(
                     self.hold.leads_of(sender.name),
@@ -134,6 +138,10 @@ class Uplinks:
         if (service := self._service) and service.ready:
             return service.now_s() - time.monotonic()
         return uptime_zero_s()
+
+    def _note_clock(self) -> None:
+        if self._service and self._service.ready:
+            self.hold.note_clock(self._zero_s())
 
     def take(self, arrival: Arrival, sender: Sender) -> Held:
         """Hold an uplink until the log has it or refuses it. Raises `Overloaded` if there is no room."""
@@ -187,6 +195,7 @@ class Uplinks:
     async def _keep_retrying(self) -> NoReturn:
         while True:
             await asyncio.sleep(_DEFERRED_S)
+            self._note_clock()
             deferred, self._deferred = self._deferred, {}
             for held in deferred:
                 self._put(_Queue(held.uplink.sender, late=True), [held])
@@ -225,6 +234,7 @@ class Uplinks:
         """Settle the uplinks, except the deferred, and those of the arrays that are returned as flooding."""
         if not service.ready:
             raise Unavailable
+        self._note_clock()
         refused: Mapping[str, str] = {held.uplink.array: REVOKED for held in batch}
         flooding: frozenset[str] = frozenset()
         if sender := queue.limits or await self._look_up(service, queue.sender):
@@ -314,7 +324,7 @@ def _reports_of(held: Held, service: Service) -> list[Report]:
     """Return an uplink's reports with its hints, and how long it is since the array began to send them."""
     now_s = time.monotonic() if held.zero_s is None else service.now_s() - held.zero_s
     age_s = 0.0 if held.heard_s is None else round(now_s - held.heard_s, 3)
-    if held.read_zero_s and abs(service.now_s() - time.monotonic() - held.read_zero_s) > _AGREEING_S:
+    if held.read_zero_s and abs(service.now_s() - time.monotonic() - held.read_zero_s) > AGREEING_S:
         age_s = 0.0
     (_, array, frame), gateways, roster = held.uplink, held.gateways, service.roster
     gateway = gateways[0] if gateways else None

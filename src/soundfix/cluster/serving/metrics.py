@@ -82,6 +82,11 @@ class Metrics:
         )
         self.terms = self._count("terms", "Times that this node took a seat", "seat")
         self.restarts = self._count("worker_restarts", "Times that a child process ended", "worker")
+        # Prometheus sees no increase in a series that begins at 1, so those that rules watch begin at 0.
+        for worker in ("core", "calibrator", "planner", "stitcher"):
+            self.restarts.labels(worker)
+        for cause in ("unavailable", "overloaded", "flood", "core", "live", "backlog", "look_up"):
+            self.refusals.labels(cause)
         self.crashes: dict[str, float] = {}
         """By kind of child process: the Unix time of its last crash."""
 
