@@ -16,7 +16,7 @@ new mechanism, and a new leader does not tell of it twice.
 | A test of significance, not a count of hearers | 1,200 strays a day put three arrays within 4 s about twice a day, and on 800 arrays four do so a thousand times a day. No fixed count suits both. The same test silences rain and a busy cold start. |
 | Each report's time is its receipt less its lag behind its array's quickest | A slow radio spreads one shot's receipts over 6 s, and a backlog bunches unrelated strays. |
 | Reports held over 10 s are left out | The arbiter looks for a report's owner within 20 s of its receipt and of its time. A line dated by a backlog's clocks could be at neither if they had stepped, and the report would be in two events. |
-| The line stands for a week | A retraction reads as "false alarm", and the shot was real. It goes sooner on a busy feed, since each new leader reads back to the oldest open line. |
+| The line stands for good | A retraction reads as "false alarm", and the shot was real. It once stood for only a week: see [the bug](bugs/real-shot-is-called-false.md). |
 
 ## Trials
 

@@ -5,7 +5,7 @@
   Each also got a `delayed` line whose area lacked it. Two guns within 5 s degraded two new sites of eight, and one shot got no line.
 - **Cause:** Every burst with no position was evidence against the map, even one that the map explains. The locator also took each of two guns for noise beyond the other's earshot.
 - **Fix:** `site/bursts/origins.py` seeks the likeliest place for a burst on the whole plane, by the present map, and then a second place for what is left.
-  A burst from afar gets no line and counts for nothing. Only one that fits nowhere widens other ellipses. In the locator, the reports of another plain shot are no noise.
+  A burst from afar counts for nothing. It got no line either, which was [a bug](shots-beyond-the-rim-get-no-line.md). Only one that fits nowhere widens other ellipses. In the locator, the reports of another plain shot are no noise.
   The search replaced the rule that a saw counts only where most arrays have headings.
 - **Tests:** `tests/site/test_origins.py`, `tests/site/test_bangs_outside.py` and `tests/locate/test_two_guns.py`.
 

@@ -45,7 +45,6 @@ def test_a_shot_is_located_though_two_hearers_mistake_its_kind():
     assert all(shot_is_located(seed, 0) for seed in range(60))
 
 
-@open_bug("The rumble's reports come first, pass for onsets, and take the shot's places in its track")
 @pytest.mark.parametrize("num_rumbles", [7, 14])
 def test_a_shot_is_located_though_its_rumble_is_reported_as_a_lasting_sound(num_rumbles):
     assert all(shot_is_located(seed, num_rumbles) for seed in range(60))

@@ -1,7 +1,11 @@
+import math
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
+from soundfix.locate.proposal import Fix
 from soundfix.model.location import MayBe
 from soundfix.site.feed.incidents import summarise
 from tests.support.site.arbiter import CHAINSAW, Desk, sound
@@ -169,3 +173,28 @@ def test_the_order_rules_hold_whatever_is_proposed(steps):
             desk.run(verb, sound(track, ids, time_s=time_s, variance_m2=time_s % 7 + 1, located=len(ids) > 2))
     newest = check_order(desk.feed)
     assert all(len(event.report_ids) >= 3 for event in newest.values() if event.location.status == "located")
+
+
+@pytest.mark.parametrize("covariance_m2", [(900.0, 900.0, 900.0), (900.0, 2000.0, 900.0), (0.0, 0.0, 0.0)])
+def test_an_ellipse_with_no_width_is_widened(covariance_m2):
+    desk = Desk()
+    desk.run("offer", replace(sound(0, range(8)), fix=Fix(0.0, 0.0, 0.0, covariance_m2)))
+    assert desk.last.ellipse.semi_minor_m >= 700
+
+
+@pytest.mark.parametrize("variance_m2", [1e10, math.inf, math.nan])
+def test_an_absurd_ellipse_gives_one_delayed_line_that_has_an_incident(variance_m2):
+    desk, absurd = Desk(), sound(0, range(8), variance_m2=variance_m2)
+    assert desk.run("offer", absurd, absurd) == [(0, "delayed", list(range(8)))]
+    assert (desk.last.ellipse, desk.last.incident) == (None, "i1")
+    assert desk.run("offer", sound(0, range(8))) == [(0, "located", list(range(8)))]
+    assert desk.last.incident == "i1"
+
+
+def test_a_shot_with_no_position_stands_though_another_sound_takes_one_of_its_reports():
+    desk = Desk(can_refit=False)
+    desk.run("offer", sound(0, range(8), located=False))
+    assert desk.run("offer", sound(0, range(7, 12))) == [
+        (0, "delayed", list(range(7))),
+        (1, "located", list(range(7, 12))),
+    ]

@@ -1,5 +1,7 @@
 """Shots from beyond a site's rim say nothing against its map."""
 
+import math
+
 import pytest
 
 from tests.support.locate.coincidences import QUIET
@@ -9,7 +11,7 @@ from tests.support.site.stage import GROVE
 
 RIM_M = 800.0
 
-pytestmark = pytest.mark.parametrize("beyond_m", [300, 1300])
+pytestmark = pytest.mark.parametrize("beyond_m", [300, 1300, 2000])
 
 
 @pytest.fixture
@@ -29,5 +31,8 @@ def test_the_next_shot_inside_keeps_its_small_ellipse(stage):
     assert stage.standing()[-1].ellipse.semi_major_m < 30
 
 
-def test_no_line_gives_a_rough_area_that_lacks_its_shot(stage):
+def test_each_is_located_as_a_gunshot_within_its_ellipse(stage, beyond_m):
     assert not stage.standing("delayed")
+    assert [line.kind for line in stage.standing()] == ["gunshot"] * 3
+    for line in stage.standing()[:2]:
+        assert math.dist((line.x, line.y), (RIM_M + beyond_m, 100.0)) < line.ellipse.semi_minor_m

@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from soundfix.locate.proposal import Proposal
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
 from tests.support.locate.coincidences import NEW
-from tests.support.locate.forest import START_S, drone, hear
+from tests.support.locate.forest import GUNSHOT, START_S, drone, hear
 from tests.support.open_bugs import open_bug
 from tests.support.site.lost_sounds import beating, regions, shot, wrong_map
 from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
@@ -303,3 +304,22 @@ def test_an_ellipse_holds_its_shot_though_each_hearer_has_moved_on_by_one_spot()
     stage.until(80)
     for line in stage.standing():
         assert abs(line.y - SPOTS_M[0][1]) < line.ellipse.semi_major_m
+
+
+def test_two_reports_that_agree_do_not_keep_the_rest_of_their_shot_from_an_alert(monkeypatch):
+    def pair_only(_scene, _memory, _workspace, reports, _rows, _times_s, now_s):
+        ids = reports["id"][reports["kind"] == GUNSHOT].tolist()
+        heard.extend(ids)
+        if len(heard) - len(ids) < 2 <= len(heard):
+            return [Proposal(1, now_s, heard[:2], GUNSHOT, START_S + 300.0, 0, None)]
+        return []
+
+    heard = []
+    monkeypatch.setattr("soundfix.locate.locator.drive", pair_only)
+    reports = shot(300.0)
+    stage = Stage(
+        heartbeats([0.0, 30.0, 60.0]), heartbeats(np.arange(90.0, 400.0, 30.0), reports["array"]), reports
+    )
+    stage.until(330)
+    assert regions(stage) == {("degraded", "unreachable")}
+    assert {line.heard_by: bool(line.incident) for line in stage.standing("delayed")} == {2: False, 12: True}

@@ -32,10 +32,12 @@ def test_the_shots_of_a_young_map_s_volleys_are_located_within_2_s_of_their_thir
     assert counts["prompt"] >= 0.95 * counts["shots"] > 20
 
 
+def test_a_first_day_with_a_drifting_storm_keeps_every_limit(tmp_path):
+    assert run_trial(tmp_path, "drifting-storm", 3002, 0, 1.5).failures == []
+
+
 @open_bug("journal/bugs/chance-bangs-on-vague-clocks.md")
-@pytest.mark.parametrize(
-    ("name", "seed", "days"), [("drifting-storm", 3002, 1.5), ("thin-chorus", 1001, 1), ("fair", 1001, 1)]
-)
+@pytest.mark.parametrize(("name", "seed", "days"), [("thin-chorus", 1001, 1), ("fair", 1001, 1)])
 def test_a_hard_first_day_keeps_every_limit(tmp_path, name, seed, days):
     assert run_trial(tmp_path, name, seed, 0, days).failures == []
 

@@ -31,6 +31,18 @@ def test_a_shot_with_no_map_gets_a_line_and_an_incident_within_seconds():
     assert (incident.status, incident.events, incident.delayed, incident.lat) == ("delayed", 1, True, None)
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+def test_its_rumble_does_not_hide_it(is_late):
+    shot = shots(60.0, level_db=100, duration_s=0.06)
+    rumbles = shots(59.9, level_db=75, duration_s=1.0, kind=OTHER_KIND)
+    reports = numbered(shot, rumbles)
+    stage = stage_of(held_until(reports, 130.0) if is_late else reports)
+    stage.until(200)
+    (line,) = stage.standing("delayed")
+    assert line.kind == "gunshot"
+    assert OTHER_KIND not in stage.reports["kind"][stage.feed[-1].report_ids]
+
+
 def test_the_first_map_locates_that_same_event_in_that_same_incident():
     stage = stage_of(shots(60.0))
     stage.until(600, step_s=1.0)
@@ -98,14 +110,14 @@ def test_a_new_leader_does_not_tell_of_a_shot_again():
     assert len(stage.feed) == 1
 
 
-def test_a_line_that_no_map_locates_stands_for_a_week():
+def test_a_line_that_no_map_locates_is_never_retracted():
     stage = stage_of(shots(60.0))
     stage.until(100)
     stage.until(6 * DAY_S, step_s=DAY_S / 4)
     assert len(stage.standing("delayed")) == 1
     stage.restart()
-    stage.until(8 * DAY_S, step_s=DAY_S / 4)
-    assert [line.location.status for line in stage.feed] == ["delayed", "retracted"]
+    stage.until(30 * DAY_S, step_s=DAY_S / 4)
+    assert [line.location.status for line in stage.feed] == ["delayed"]
 
 
 def test_withdrawn_reports_make_no_line_and_keep_none():

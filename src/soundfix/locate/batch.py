@@ -6,7 +6,9 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.drive import drive
+from soundfix.locate.fit.fuse import fit
 from soundfix.locate.fit.measure import compare, leverage, robust_weights
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.options import LocatorOptions
@@ -175,6 +177,9 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         match["echo_hz"] = heard["echo_hz"] / heard["stray_focus"]
     for index in range(len(serials)):
         track, sound = memory.tracks[serials[index]], sounds[index]
+        if is_on_quiet_site(track) and track["source"][0] != track["fitted_at"][0]:
+            # Late reports have moved it since its last fit, and on vague clocks its covariance is then stale.
+            fit(scene, memory, track)
         sound["time_s"], sound["kind"], sound["region"] = track["source"][3], track["kind"], track["region"]
         sound["support"], sound["log_odds"] = track["count"], track["odds"]
         for axis in range(3):

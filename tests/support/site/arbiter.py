@@ -30,14 +30,14 @@ def sound(track, ids, *, time_s=100.0, x_m=0.0, variance_m2=25.0, kind=GUNSHOT, 
 class Desk:
     """An arbiter over a history of 40 reports, which can be replaced by a new one at any time."""
 
-    def __init__(self, num_arrays=40):
+    def __init__(self, num_arrays=40, can_refit=True):
         self.reports = reports = np.zeros(40, REPORT)
         reports["id"] = reports["seq"] = range(40)
         reports["array"] = reports["id"] % num_arrays
         self.roster = Roster(Names(f"a{n}" for n in range(40)))
         self.history = MemoryHistory(reports)
         self.history.receive_until(0.0)
-        self.feed = []
+        self.feed, self.can_refit = [], can_refit
         self.replace()
 
     def replace(self, **head):
@@ -48,7 +48,9 @@ class Desk:
         )
         self.feed_writer.epoch = 1
         self.arbiter = Arbiter(
-            published, self.feed_writer, lambda ids, _: (sound(0, ids), EPOCH) if len(ids) >= 3 else None
+            published,
+            self.feed_writer,
+            lambda ids, _: (sound(0, ids), EPOCH) if self.can_refit and len(ids) >= 3 else None,
         )
 
     def run(self, verb, *proposals, now_s=101.0):

@@ -22,6 +22,7 @@ from soundfix.locate.associate.volleys import (
     is_shot_among_arrays,
     may_be_two_shots,
 )
+from soundfix.locate.fit.loudness import is_called_shot
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between, is_listening
@@ -36,6 +37,7 @@ _AROUND_S = 6.0  # The reports of this long before a sound and after it show wha
 # The district is noisy if so many of the arrays out of earshot have reported, and this share of them.
 _FEWEST_OUTSIDERS, _OUTSIDERS_SHARE = 3, 0.2
 _KNOWN_SHARE = 0.7  # Detectors agree so well on a shot's label, and seldom on thunder's.
+_LEAST_SHOT_SHARE = 0.6  # of all the arrays that a far shot reaches, whether or not its track has them
 # The arrays' tilts and the ground's slope leave a mean elevation well under the first sine. Flat arrays may
 # read the horizon higher, so a plain shot is doubted from the second, or the third if it is surrounded.
 _ALOFT_SINES = (0.33, 0.43, 0.64)
@@ -64,7 +66,7 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
     scratch["num_near"] = find_near(
         scene, track["frame"], track["source"], _DISTRICT_ARRAYS, radii_m, scratch["near"]
     )
-    if _may_be_strays(scene, memory, track):
+    if _may_be_strays(scene, memory, track) or _has_picked_labels(scene, memory, track):
         return True
     is_vague = _rests_on_vague_times(memory, track)
     # Each array reports a saw by its own timer. Equal timers keep in step, as the shots of a volley do.
@@ -131,6 +133,22 @@ def _fitted_rise(memory: Memory, track: Record) -> float:
 
 
 @kernel
+def _has_picked_labels(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether a track passes for a far shot only by leaving out the reports with other labels."""
+    if track["half_range_m"] <= scene.laws["half_range_m"][track["family"]]:
+        return False
+    scratch, count, num_shots = memory.scratch, 0, 0
+    for index in range(scratch["num_near"]):
+        post = scene.posts[scratch["near"][index]]
+        listener, due_s = memory.listeners[post["array"]], arrival(track, post)[1]
+        places, has_shot = heard_between(listener, due_s - _TIMELY_S, due_s + _TIMELY_S), False
+        for place in places:
+            has_shot |= at(memory.heard, listener["heard"][place % RECENT])["kind"] == GUNSHOT_KIND
+        count, num_shots = count + (len(places) > 0), num_shots + has_shot
+    return num_shots < _LEAST_SHOT_SHARE * count
+
+
+@kernel
 def _does_not_fade(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a track has members beyond earshot, and lacks the near ones of so loud a sound."""
     scratch, earshot_m, num_far, num_near = memory.scratch, _EARSHOT * track["half_range_m"], 0, 0
@@ -164,7 +182,7 @@ def _strays_hz(scene: Scene, memory: Memory, track: Record, are_alike: bool) -> 
     The noise may have only just begun, so its rate since then counts if that is higher. What an array reports
     as a shot passes it is no sign of noise: it may be a crack or an echo, or be misread by the map.
     """
-    scratch, time_s, is_shot = memory.scratch, track["source"][3], _is_called_shot(memory, track)
+    scratch, time_s, is_shot = memory.scratch, track["source"][3], is_called_shot(memory, track)
     after_s = min(max(scratch["now_s"] - scratch["median_delay_s"] - time_s, 0.0), _AROUND_S)
     count = num_since = -_CHANCE_STRAYS
     least_echo_hz = 0.0 if track["kind"] == GUNSHOT_KIND else _LIGHT_NOISE_HZ
@@ -197,11 +215,6 @@ def _has_source(memory: Memory, track: Record, heard: Record) -> bool:
 def _is_plain_shot(memory: Memory, track: Record) -> bool:
     """Return whether a track lies among its arrays, and they agree that it is a shot."""
     return bool(is_shot_among_arrays(track) and _has_one_label(memory, track))
-
-
-@kernel
-def _is_called_shot(memory: Memory, track: Record) -> bool:
-    return bool(track["kind"] == GUNSHOT_KIND and _has_one_label(memory, track))
 
 
 @kernel

@@ -8,7 +8,7 @@ from soundfix.locate.associate.tracks import set_aside
 from soundfix.locate.associate.volleys import note_gap, note_rounds
 from soundfix.locate.beams import lasting_hz
 from soundfix.locate.clutter.clutter_rates import surge_share, weigh_chance
-from soundfix.locate.clutter.detectors import SAME_PULSE_S, learn_dead_time, mark_retriggers, settle_reports
+from soundfix.locate.clutter.detectors import is_same_pulse, learn_dead_time, mark_retriggers, settle_reports
 from soundfix.locate.clutter.misprints import may_be_misprinted, misprint_hz
 from soundfix.locate.clutter.strays import stray_focus
 from soundfix.locate.fit.measure import arrival, bearing_odds, note_direction
@@ -60,7 +60,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
         scratch["flooding"] += 1
         return NOBODY
     heard = at(memory.heard, serial)
-    if len(heard_between(listener, time_s - SAME_PULSE_S, time_s)):
+    if is_same_pulse(memory, report, time_s):
         scratch["doubled"] += 1
         return NOBODY
     kept_s = scratch["now_s"] - at(memory.reports, serial)["received_s"]

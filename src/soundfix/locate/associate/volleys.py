@@ -51,13 +51,16 @@ _BEGAN_LATE_ODDS = 0.2  # The same if it is a round whose array would have had t
 
 
 @kernel
+def has_few_sounds(scene: Scene) -> bool:
+    """Return whether sounds are too few to keep the clocks sharp, or to be often mixed up with each other."""
+    return bool(scene.laws["sounds_hz_per_km2"] <= _BUSIEST_HZ_PER_KM2)
+
+
+@kernel
 def note_gap(scene: Scene, memory: Memory, heard: Record) -> None:
     """Set a new report's gap, which is infinite with no predecessor, and those of any that overtook it."""
     heard["gap_s"], heard["burst_s"], heard["is_round"] = _UNJUDGED, 0.0, False
-    if (
-        not scene.regions[heard["region"]]["by_receipts"]
-        or scene.laws["sounds_hz_per_km2"] > _BUSIEST_HZ_PER_KM2
-    ):
+    if not (scene.regions[heard["region"]]["by_receipts"] and has_few_sounds(scene)):
         return
     listener, time_s, heard["gap_s"] = memory.listeners[heard["array"]], heard["time_s"], math.inf
     for place in _around(listener, heard):
@@ -174,7 +177,11 @@ def _around(listener: Record, heard: Record) -> range:
 @kernel
 def may_be_two_shots(heard: Record, other: Record) -> bool:
     """Return whether two reports of one array may be of one source, and are not of one shot."""
-    if heard["kind"] != other["kind"] and differ_in_level(heard, other):
+    if (
+        heard["is_rumble"]
+        or other["is_rumble"]
+        or (heard["kind"] != other["kind"] and differ_in_level(heard, other))
+    ):
         return False
     return bool(abs(heard["time_s"] - other["time_s"]) > _SHORTEST_GAP_S and _point_alike(heard, other))
 

@@ -8,6 +8,7 @@ import math
 
 from soundfix.locate.associate.routine import is_routine_at
 from soundfix.locate.associate.tracks import dismiss
+from soundfix.locate.associate.volleys import has_few_sounds
 from soundfix.locate.clutter.retriggers import (
     FASTEST_FIRE_S,
     LONGEST_GAP_S,
@@ -18,6 +19,7 @@ from soundfix.locate.clutter.retriggers import (
     is_unshared,
     point_alike,
 )
+from soundfix.locate.clutter.rumbles import RUMBLE_S, is_rumble_of
 from soundfix.locate.clutter.strays import count_stray
 from soundfix.locate.fit.measure import compare
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -113,8 +115,45 @@ def learn_dead_time(laws: Record, listener: Record, time_s: float) -> None:
 
 
 @kernel
+def is_same_pulse(memory: Memory, report: Record, time_s: float) -> bool:
+    """Return whether a new report's array has just reported the same pulse. A rumble has none."""
+    listener, is_same = memory.listeners[report["array"]], False
+    for place in heard_between(listener, time_s - SAME_PULSE_S, time_s):
+        is_same |= not is_rumble_of(at(memory.reports, listener["heard"][place % RECENT]), report)
+    return is_same
+
+
+@kernel
+def _mark_rumbles(scene: Scene, memory: Memory, heard: Record) -> None:
+    """Note whether a new report is a bang's rumble, and dismiss any rumble of its own that overtook it."""
+    listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
+    heard["is_rumble"] = False
+    for place in heard_between(listener, heard["time_s"] - RUMBLE_S, heard["time_s"] + RUMBLE_S):
+        serial = listener["heard"][place % RECENT]
+        other = at(memory.heard, serial)
+        theirs = at(memory.reports, serial)
+        # A rumble may come off a slope. But among many sounds, one from another side is likelier a stranger.
+        if other["serial"] != serial or not (has_few_sounds(scene) or point_alike(report, theirs)):
+            continue
+        if is_rumble_of(report, theirs):
+            heard["is_rumble"] = True
+        elif is_rumble_of(theirs, report) and not other["retrigger"]:
+            other["is_rumble"] = True
+            _take_place(scene, memory, heard, other)
+
+
+@kernel
+def _take_place(scene: Scene, memory: Memory, heard: Record, other: Record) -> None:
+    """Dismiss a report that overtook a new one. Its event goes to the track that takes the new one."""
+    heard["event"], heard["line"], other["event"] = other["event"], other["line"], NOBODY
+    other["retrigger"] = 1
+    memory.scratch["doubled"] += 1
+    dismiss(scene, memory, other)
+
+
+@kernel
 def mark_retriggers(scene: Scene, memory: Memory, heard: Record) -> None:
-    """Keep a new report out of use if it is a retrigger, and likewise any of its own that overtook it."""
+    """Keep a new report out of use if it is a retrigger or a rumble, and any of its own that overtook it."""
     listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
     from_s, until_s = _window_s(scene, memory, heard)
     # A short gap alone is weak evidence in a surge, or with no direction against the array's own record.
@@ -122,20 +161,19 @@ def mark_retriggers(scene: Scene, memory: Memory, heard: Record) -> None:
         report["reliability"] == 0 and has_shown(listener["chains"]) and not listener["chains"]["window_s"][1]
     )
     time_s, soon_s = heard["time_s"], 0.0 if weak else FASTEST_FIRE_S
-    heard["retrigger"] = 0
+    _mark_rumbles(scene, memory, heard)
+    heard["retrigger"] = int(heard["is_rumble"])
     for place in heard_between(listener, time_s - max(until_s, soon_s), time_s + max(until_s, soon_s)):
         serial, gap_s = listener["heard"][place % RECENT], time_s - listener["heard_s"][place % RECENT]
         other, timely = at(memory.heard, serial), abs(gap_s) < soon_s or from_s <= abs(gap_s) <= until_s
         if not (timely and other["serial"] == serial and point_alike(report, at(memory.reports, serial))):
             continue
+        if heard["is_rumble"] or other["is_rumble"]:
+            continue
         if gap_s > 0:
             heard["retrigger"] = (other["retrigger"] + 1) % (MOST_RETRIGGERS + 1)
         elif not other["retrigger"]:
-            # The event that lists the retrigger belongs to whichever track takes the new report.
-            heard["event"], heard["line"], other["event"] = other["event"], other["line"], NOBODY
-            other["retrigger"] = 1
-            memory.scratch["doubled"] += 1
-            dismiss(scene, memory, other)
+            _take_place(scene, memory, heard, other)
     if heard["retrigger"]:
         heard["usable"] = False
         memory.scratch["doubled"] += 1

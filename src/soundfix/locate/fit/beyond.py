@@ -23,6 +23,9 @@ _VAGUENESS = (0.06, 0.13)
 _RANGE_EXCESS, _MOST_SIGMA_M = 8.0, 400.0
 # Long waves from a broad source put all the rays aside by about this angle.
 _BLUR_RAD = 0.06
+# However many they are, the slight bends of the map are magnified at a source far outside it. Its variance
+# gains this share as its nearest array goes from the one number of half ranges to the other.
+_OUTSIDE_EXCESS, _OUTSIDE_HALF_RANGES = 0.8, (0.8, 1.3)
 
 
 @kernel
@@ -32,7 +35,9 @@ def allow_for_distance(
     """Return a fitted line's covariance, widened if its rays hardly say how far off its source is."""
     count, east, north, range_m = line["count"], 0.0, 0.0, 0.0
     if count > _FEW:
-        return covariance
+        usual_m = scene.laws["half_range_m"][line["family"]]
+        factor = 1 + _OUTSIDE_EXCESS * ramp(line["nearest_m"] / usual_m, _OUTSIDE_HALF_RANGES)
+        return factor * covariance[0], factor * covariance[1], factor * covariance[2]
     for k in range(count):
         heard = at(memory.heard, line["members"][k])
         range_m += level_length(line["source"][0] - heard["x_m"], line["source"][1] - heard["y_m"]) / count

@@ -10,6 +10,7 @@ from soundfix.compiler.small_matrices import add_multiple, invert
 from soundfix.locate.associate.volleys import judge_gap
 from soundfix.locate.fit.compared import compare_members, compared
 from soundfix.locate.fit.hills import guess_rise_m, height_var_m2, highest_hill_m
+from soundfix.locate.fit.loudness import allow_for_loudness
 from soundfix.locate.fit.measure import (
     Comparison,
     Row,
@@ -175,6 +176,7 @@ def settle(scene: Scene, memory: Memory, track: Record) -> None:
     track["wind_var"] = region["wind_sigma_mps"] ** 2 + min(_WIND_VAR_PER_S * age_s, _WIND_VAR_LIMIT)
     _judge_kind(scene.laws, memory, track)
     judge_gap(memory, track)
+    allow_for_loudness(scene, memory, track)
     track["hill_m"] = highest_hill_m(scene.options, track)
 
 

@@ -42,7 +42,9 @@ def slope_covariance(scene: Scene, memory: Memory, track: Record) -> Symmetric:
     covariance, by_east, by_north = track["covariance"], Row(0.0, 0.0, east), Row(0.0, 0.0, north)
     for axis in range(4):
         xy -= north[axis] * pull(covariance, by_east, axis)
-    information = max(xx - spread(covariance, by_east), 0.0), xy, max(yy - spread(covariance, by_north), 0.0)
+    xx, yy = max(xx - spread(covariance, by_east), 0.0), max(yy - spread(covariance, by_north), 0.0)
+    # For a far source these are small differences of large sums, which must not leave negative information.
+    information = xx, math.copysign(min(abs(xy), math.sqrt(xx * yy)), xy), yy
     mild_log, mild = _posterior(information, east_score, north_score, _MILD_VARIANCE * prior)
     steep_log, steep = _posterior(information, east_score, north_score, _STEEP_VARIANCE * prior)
     chance = 1 / (1 + (1 / _STEEP_SHARE - 1) * math.exp(mild_log - steep_log))

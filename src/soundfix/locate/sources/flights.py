@@ -11,7 +11,7 @@ import math
 from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array, window_s
 from soundfix.locate.associate.radio import share_delivered
-from soundfix.locate.associate.volleys import is_next_shot, may_be_two_shots
+from soundfix.locate.associate.volleys import has_few_sounds, is_next_shot, may_be_two_shots
 from soundfix.locate.fit.hills import height_var_m2
 from soundfix.locate.fit.measure import arrival, detection
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -45,7 +45,6 @@ from soundfix.model.report import GUNSHOT_KIND
 # A muzzle is sought with these sigmas of place and time.
 _MUZZLE_SIGMA_M, _MUZZLE_SIGMA_S = 180.0, 10.0
 _GROUND_M = 80.0  # The ground at the muzzle is known as well as at this distance from the bang.
-_BUSIEST_HZ_PER_KM2 = 0.02  # More sounds than this keep the clocks sharp.
 _VAGUE_CLOCK_S, _SILENCE_S = 0.02, 15.0
 # A flight takes another track's reports if it is likelier by these log odds, and leaves too few for a fix.
 _OVER_SECOND_GUN, _MOST_LEFT = 3.0, 2
@@ -56,11 +55,6 @@ _START_FACTOR = 4.0  # At first the muzzle has so many times the fix's variance,
 _DROPPED_SHARE = 0.4  # So many of the detectors that report a crack are deaf for its blast.
 _MOST_DETECTION = 0.85  # However near it is, an array may be down.
 _MOST_REPORTS_EACH = 2.5  # With more open reports than this for each member, some bullet fits by chance.
-
-
-@kernel
-def has_few_sounds(scene: Scene) -> bool:
-    return bool(scene.laws["sounds_hz_per_km2"] <= _BUSIEST_HZ_PER_KM2)
 
 
 @kernel

@@ -21,6 +21,7 @@ from soundfix.locate.sources.cracks import (
 )
 from soundfix.locate.sources.plane_waves import (
     is_front_likely,
+    is_front_of_shot,
     is_front_real,
     is_off_the_ground,
     note_front,
@@ -42,6 +43,7 @@ _LATEST_S = 1.0
 _MOST_FRAGMENT, _MOST_FRONT_GAIN = 6, 7.5
 # A front is not followed if the members alone leave it this far behind the track, in log odds.
 _FRONT_MARGIN = 6.0
+_FEWEST_FROM_AFAR = 6
 
 
 @kernel
@@ -147,6 +149,9 @@ def _odds_over_front(scene: Scene, memory: Memory, track: Record) -> float:
     if track["support"] > _MOST_FRONT_GAIN * min(track["count"], _MOST_FRAGMENT) and not astray:
         return math.inf
     odds = odds_of_front(scene, memory, track, -math.inf if astray else track["support"] - _FRONT_MARGIN)
+    if not astray and is_front_of_shot(scene, memory, track):
+        # A far shot is a front itself. A few reports do not show its range, so they wait for the others.
+        return math.inf if track["count"] >= _FEWEST_FROM_AFAR else max(float(track["support"] - odds), 0.0)
     if is_front_likely(memory):
         note_front(scene, memory)
     return -math.inf if astray else float(track["support"] - max(odds, odds_of_rumble(memory, track)))

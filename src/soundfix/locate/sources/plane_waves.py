@@ -11,7 +11,9 @@ import math
 from soundfix.locate.associate.drafts import is_readable
 from soundfix.locate.associate.evidence import LAST_HEARD, place_of_array
 from soundfix.locate.associate.radio import share_delivered
+from soundfix.locate.associate.volleys import has_few_sounds
 from soundfix.locate.fit.fuse import update
+from soundfix.locate.fit.loudness import is_called_shot
 from soundfix.locate.fit.measure import (
     Comparison,
     Row,
@@ -70,6 +72,9 @@ _LEAST_REPORTS, _LIKELY_ODDS, _REAL_ODDS = 6, 3.0, 12.0
 _HIGHEST_M, _HIGHEST_SIGMAS = 80.0, 3.0
 # Fronts that pass a place in a second: at any time, and where one has just passed, fading over this long.
 _CALM_HZ, _STORM_HZ, _STORM_S = 0.0005, 0.2, 120.0
+_LONGEST_WAY_M = 5200.0  # The feed looks for a report's event only among those of the 17 s before it.
+_CALM_S = 600.0  # A storm is over once no front has passed for this long.
+_HORIZON_RAD = 0.25  # Tilts and slopes leave the front of a gun on the ground below this elevation.
 
 
 @kernel
@@ -284,12 +289,26 @@ def _take(scene: Scene, memory: Memory, anchor: Record, heard: Record, seen: Com
 @kernel
 def is_off_the_ground(memory: Memory, track: Record) -> bool:
     """Return whether a track has been fitted high in the air, or beyond the hearing of all its members."""
-    nearest_m = math.inf
+    nearest_m, farthest_m = math.inf, 0.0
     for k in range(track["count"]):
-        nearest_m = min(nearest_m, arrival(track, at(memory.heard, track["members"][k]))[0])
+        range_m = arrival(track, at(memory.heard, track["members"][k]))[0]
+        nearest_m, farthest_m = min(nearest_m, range_m), max(farthest_m, range_m)
     rough_m = _HIGHEST_M + _HIGHEST_SIGMAS * math.sqrt(track["ground_var"])
     highest_m = track["ground_m"] + max(rough_m, track["hill_m"])
-    return bool(nearest_m > LAST_HEARD * track["half_range_m"] or track["source"][2] > highest_m)
+    is_beyond = nearest_m > LAST_HEARD * track["half_range_m"] or farthest_m > _LONGEST_WAY_M
+    return bool(is_beyond or track["source"][2] > highest_m)
+
+
+@kernel
+def is_front_of_shot(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether the front that was last found for a track is only that of a gun far off on the ground.
+
+    It must come from the horizon in calm weather, and be called a shot by the track's arrays and by the rest.
+    """
+    front, is_calm = memory.drafts[FRONT], apart_from_front_s(memory, track) > _CALM_S
+    is_low = front["count"] == 0 or memory.scratch["front"][_ELEVATION] < _HORIZON_RAD
+    is_called = is_called_shot(memory, track) and is_called_shot(memory, front)
+    return bool(has_few_sounds(scene) and is_calm and is_low and is_called)
 
 
 @kernel

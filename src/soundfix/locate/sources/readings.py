@@ -11,6 +11,7 @@ from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.associate.routine import is_routine
+from soundfix.locate.associate.volleys import has_few_sounds
 from soundfix.locate.fit.measure import Row, arrival, detection, spread
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.bullets import (
@@ -25,7 +26,7 @@ from soundfix.locate.sources.bullets import (
     turn_between,
 )
 from soundfix.locate.sources.cracks import MOST_CRACKS, bullet_share, has_rifles, may_be_rifle
-from soundfix.locate.sources.flights import has_few_sounds, loosen_muzzle, seek_flight
+from soundfix.locate.sources.flights import loosen_muzzle, seek_flight
 from soundfix.locate.state.memory import (
     CARRIES,
     CRACKS,

@@ -69,5 +69,6 @@ HEARD = in_lines(
         ("gap_s", "f4"),  # since its array's last report from the same direction: see volleys.py
         ("burst_s", "f4"),  # since the first of the quick reports that it follows, or 0
         ("is_round", "?"),  # whether those go on as automatic fire does
+        ("is_rumble", "?"),  # whether it is only the rumble of a bang that its array reported: see rumbles.py
     ]
 )

@@ -23,6 +23,7 @@ from soundfix.site.bursts.search import (
     LOOKS_S,
     Burst,
     Search,
+    are_rumbles,
     begin_crowds,
     begin_runs,
 )
@@ -109,6 +110,7 @@ class Backlog:
         self._forget_before(math.inf)
         made_s = np.where(np.isnan(made_s), epoch.clock_index.read(reports)[1], made_s)
         order = np.argsort(made_s, kind="stable")[: np.count_nonzero(np.isfinite(made_s))]
+        order = order[~are_rumbles(reports.take(order), made_s[order])]
         # The background goes on learning, of new arrays too, which `places_m` lacks.
         search = Search(deepcopy(self._background))
         return _find(search, reports.take(order), made_s[order], places_m, are_held)

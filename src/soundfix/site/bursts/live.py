@@ -27,6 +27,7 @@ from soundfix.site.bursts.search import (
     Burst,
     Role,
     Search,
+    are_rumbles,
     begin_crowds,
     begin_runs,
     count_saws,
@@ -197,6 +198,7 @@ class Bursts:
         # The first reports of a backlog pass for prompt ones if nothing earlier is known of their arrays.
         recent = joined(self._recent, new)
         recent = recent[~np.isin(recent["array"], reports["array"][np.isnan(signed_s)])]
+        recent = recent[~are_rumbles(recent, recent["made_s"])]
         self._recent = recent.take(np.argsort(recent["made_s"], kind="stable"))
         return True
 

@@ -12,12 +12,13 @@ import numpy as np
 from soundfix.locate.any_source import FAR_NATS, likeliest_source, places_m
 from soundfix.model.arrays import Ints, Table
 from soundfix.site.bursts.readings import read_by_map
-from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.earshot import EARSHOT_M
 
 _EXPLAINED_SHARE = 0.75  # The rest of a sound's hearers may have reported only an echo or a stray.
 _FEWEST_HEARERS = 6  # Fewer fit some second place, or some far one, by chance.
 _MOST_REPORTS = 100
+_FARTHEST_M = 5000.0  # A detector in a forest hardly reports a gun from further off.
 
 
 class Origin(Enum):
@@ -48,6 +49,19 @@ def origin_of(reports: Table, hearers: Ints, epoch: Epoch, *, has_onset: bool) -
         if len(second.arrays) >= _FEWEST_HEARERS and abs(second.place_m - first.place_m) > EARSHOT_M:
             count += len(second.arrays)
     return Origin.NEAR if count >= wanted else Origin.NOWHERE
+
+
+def far_lat_lon(reports: Table, epoch: Epoch) -> tuple[float, float] | None:
+    """Return roughly where the `REPORT` rows of a bang from `Origin.FAR` are from, if their map is tied."""
+    read = read_by_map(reports, epoch)
+    frame = np.bincount(read["frame"]).argmax()
+    read = read[read["frame"] == frame][:_MOST_REPORTS]
+    # A front that is nearly flat shows its bearing, and hardly its range.
+    middle_m = places_m(read).mean()
+    way_m = likeliest_source(read, EARSHOT_M, True, True).place_m - middle_m
+    place_m = middle_m + way_m * min(_FARTHEST_M / abs(way_m), 1.0)
+    lat, lon, _ = geolocate(epoch.calibration.frames[frame], place_m.real, place_m.imag)
+    return None if lat is None or lon is None else (lat, lon)
 
 
 def sole_place_m(reports: Table, epoch: Epoch) -> complex | None:

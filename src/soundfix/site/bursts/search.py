@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import bdtrc, betainc, betaln, pdtrc
 
+from soundfix.locate.clutter.rumbles import RUMBLE_S, is_rumble_of, may_be_rumble
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 from soundfix.site.bursts.background import Background
@@ -70,6 +71,7 @@ DETECTION = np.dtype(
         ("kind", "i8"),
         ("doa", "f4", 3),
         ("level_db", "f4"),
+        ("duration_s", "f4"),
         ("made_s", "f8"),  # when it would have come, had its radio been at its quickest
         ("looks", "i8"),
         ("waits_until_s", "f8"),  # it is of a burst that a later look must decide
@@ -110,6 +112,10 @@ class Burst(NamedTuple):
     role: Role = Role.FIRST
     is_crowded: bool = False
     """It is from among many sounds, so its reports may be of several."""
+    is_distant: bool = False
+    """The map shows it to be from beyond the earshot of every array."""
+    source_lat_lon: tuple[float, float] | None = None
+    """Roughly where such a burst is from, if the map is tied."""
 
     @property
     def span(self) -> range:
@@ -270,6 +276,18 @@ def count_saws(heard: Table) -> Ints:
     ways = heard["doa"][rows]
     is_alike = (np.vecdot(ways, saws["doa"][others]) > SAME_WAY) | ~ways.any(axis=1)
     return np.asarray(np.bincount(rows[is_alike], minlength=len(heard)) - is_saw)
+
+
+def are_rumbles(heard: Table, made_s: Floats) -> Mask:
+    """Return which `DETECTION` or `REPORT` rows are only the rumble of a bang among them."""
+    lasting, found = np.flatnonzero(may_be_rumble(heard)), np.zeros(len(heard), np.bool_)
+    # Rows are paired by their array and by a cell of time, which keeps a long backlog's pairs few.
+    cells = heard["array"].astype(np.int64) << 34 | (made_s // RUMBLE_S).astype(np.int64)
+    for step in (-1, 0, 1) if len(lasting) else ():
+        rows, others = pairs_by_array(cells[lasting] + step, cells)
+        is_timely = np.abs(made_s[rows := lasting[rows]] - made_s[others]) < RUMBLE_S
+        found[rows[is_timely & is_rumble_of(heard[rows], heard[others])]] = True
+    return found
 
 
 def _claim(heard: Table, firsts: Table, following: Mask, near: Mask, kind: int) -> Burst | None:

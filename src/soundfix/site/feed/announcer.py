@@ -10,11 +10,11 @@ from collections.abc import Callable
 import numpy as np
 
 from soundfix.feed.history import Revision
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.location import MayBe
 from soundfix.site.bursts.dissent import point_alike
 from soundfix.site.bursts.live import LONGEST_WAY_S
-from soundfix.site.bursts.origins import Origin, origin_of
+from soundfix.site.bursts.origins import Origin, far_lat_lon, origin_of
 from soundfix.site.bursts.search import Burst
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import EARTH_RADIUS_M, Places
@@ -32,6 +32,7 @@ FLIGHT_S = 1.5
 _TIME_DOUBT_S = 5.0  # covers any such flight, and a radio that is never quicker than a few seconds
 _FIRST_HEARERS = 3  # the median of so many places is near the source, though one be a stray or a wrong fix
 _LONE_REACH_M = 1100.0  # to the source from a place that may be of the farthest hearer
+_RANGE_DOUBT = 0.75  # the share of its distance from the first hearers by which a far source may be misplaced
 _GRID_DEG = 0.005  # an area is rounded outward to this, about 550 m, so that it gives away no array
 _SAME_INCIDENT_S = 30.0
 _MOST_AT_ONCE = 10  # new events; after these, one more for each of the next
@@ -64,19 +65,22 @@ class Announcer:
         """When a burst of the past may next be announced."""
         return self._paid_until_s - (_BACKLOG_AT_ONCE - 1) * _EVENT_GAP_S
 
-    def weigh(self, burst: Burst, free: Table, epoch: Epoch) -> Origin:
-        """Return where a burst is from, and count it as lost if the map should have located it.
+    def weigh(self, burst: Burst, free: Table, epoch: Epoch) -> Burst | None:
+        """Return a burst with what the map shows of its origin, and count it as lost if the map is at fault.
 
         A map that lacks headings does not claim to locate a saw, and one that has them takes its time.
+        No saw is heard from beyond earshot, so such a burst is a road's or an aircraft's, and gives None.
         """
         if burst.has_strays:
-            return Origin.NEAR
+            return burst
         hearers, is_bang = mapped(free["array"], epoch), self._kinds[burst.kind] != SAW
         origin = origin_of(free, hearers, epoch, has_onset=is_bang)
         if origin == Origin.NOWHERE or (origin == Origin.NEAR and is_bang):
             first_id, fits_map = int(free["id"][0]), origin == Origin.NEAR
             self._feed_writer.lost_sounds.add(first_id, burst.heard_s, hearers, fits_map=fits_map)
-        return origin
+        if origin != Origin.FAR:
+            return burst
+        return burst._replace(is_distant=True, source_lat_lon=far_lat_lon(free, epoch)) if is_bang else None
 
     def write(
         self,
@@ -95,9 +99,9 @@ class Announcer:
         """
         if not self._feed_writer.labels.ground.owns(burst.hearers[:1]).all():
             return
-        kind, area = self._kinds[burst.kind], _area(places.lat_lon, burst.hearers)
+        kind, area = self._kinds[burst.kind], _area(places.lat_lon, burst)
         earliest_s = burst.heard_s - FLIGHT_S - _TIME_DOUBT_S
-        may_be = MayBe.DISTANT if burst.has_strays and area and not incident else None
+        may_be = MayBe.DISTANT if burst.is_distant or (burst.has_strays and area and not incident) else None
         earlier = (event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids]))
         event = next((each for each in earlier if is_unplaced(each) and each.location.kind == kind), None)
         line = event.location if event and self._reads_all(event) else None
@@ -163,14 +167,19 @@ def _are_close(one: Box | None, other: Box | None) -> bool:
     return south <= lat <= north and (lon - west) % 360 <= (east - west) % 360
 
 
-def _area(lat_lon: Floats, hearers: Ints) -> Box | None:
+def _area(lat_lon: Floats, burst: Burst) -> Box | None:
     """Return west, south, east and north in degrees. Across the date line, west is the greater."""
+    hearers = burst.hearers
     known = ~np.isnan(lat_lon[hearers, 0])
     if not len(first := lat_lon[hearers[known][:_FIRST_HEARERS]]):
         return None
     middle = first[0] + np.median((first - first[0] + 180) % 360 - 180, axis=0)
     reach_m = EARSHOT_M if known[: 2 * _FIRST_HEARERS].sum() >= _FIRST_HEARERS else _LONE_REACH_M
-    reach = np.degrees(reach_m / EARTH_RADIUS_M) / np.array([1.0, math.cos(math.radians(middle[0]))])
+    deg_per_m = np.degrees(1 / EARTH_RADIUS_M) / np.array([1.0, math.cos(math.radians(middle[0]))])
+    if burst.source_lat_lon:
+        way = (np.subtract(burst.source_lat_lon, middle) + 180) % 360 - 180
+        middle, reach_m = middle + way, max(_RANGE_DOUBT * math.hypot(*(way / deg_per_m)), EARSHOT_M)
+    reach = reach_m * deg_per_m
     corners = np.array([np.floor((middle - reach) / _GRID_DEG), np.ceil((middle + reach) / _GRID_DEG)])
     (south, west), (north, east) = ((corners * _GRID_DEG + 180) % 360 - 180).round(3).tolist()
     return west, south, east, north

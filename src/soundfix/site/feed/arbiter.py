@@ -19,6 +19,7 @@ from soundfix.locate.clutter.detectors import SAME_PULSE_S
 from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
 from soundfix.model.arrays import Floats
 from soundfix.model.location import Ellipse, Location
+from soundfix.site.bursts.search import LEAST_HEARERS
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.anchors import times_to_recall_s
 from soundfix.site.feed.feed_writer import FeedWriter
@@ -254,11 +255,13 @@ class Arbiter:
         for rival, shared in rivals:
             if _is_twin(proposal, rival, shared) or self._coincides(proposal, solved, rival):
                 self._feed_writer.retract(rival, merged_into=event)
-            elif rest := self._refit(
-                sorted(set(self._published.followed.report_ids(rival)).difference(proposal.report_ids)),
-                sort_of(rival),
-            ):
+                continue
+            kept_ids = sorted(set(self._published.followed.report_ids(rival)).difference(proposal.report_ids))
+            if rest := self._refit(kept_ids, sort_of(rival)):
                 self._feed_writer.write(*rest, rival)
+            elif rival.location.status == "delayed" and len(kept_ids) >= LEAST_HEARERS:
+                # It never had a position, so it is no less real for having none now.
+                self._feed_writer.free(rival, kept_ids)
             else:
                 self._feed_writer.retract(rival)
         return self._feed_writer.write(proposal, solved, own)

@@ -24,7 +24,7 @@ from soundfix.site.dating.outages import USUAL_DOUBT_S, Outages
 from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.doubts import Doubts, Later
-from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, widened_to_earshot
+from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, usable, widened_to_earshot
 from soundfix.site.feed.kinds import with_site_kind
 from soundfix.site.feed.plausibility import MOST_CONFIDENCE
 from soundfix.site.feed.published import Published
@@ -125,7 +125,11 @@ class FeedWriter:
         proposal = with_site_kind(proposal, old, solved, self.labels)
         event = old.event if old else make_id("e", cursor)
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
-        kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), proposal.fix
+        kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), usable(proposal.fix)
+        if is_absurd := proposal.fix and not fix:
+            if previous and previous.report_ids == proposal.report_ids:
+                return previous.location
+            proposal = replace(proposal, fix=None)
         x_m = y_m = z_m = lat = lon = ellipse = box_m = box = None
         delayed = True
         if fix is None:
@@ -185,6 +189,8 @@ class FeedWriter:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
             name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
             force_setattr(location, "incident", name or make_id("i", cursor))
+        elif is_absurd and not location.incident:
+            force_setattr(location, "incident", make_id("i", cursor))
         force_setattr(location, "may_be", self.doubts.of_located(proposal, revision, old, solved))
         if fix and location.sort is None and self.repeats.may_repeat(revision, old, frame.by_receipts):
             force_setattr(location, "may_repeat", True)
@@ -237,6 +243,13 @@ class FeedWriter:
         revision = Revision(location, sound.report_ids, self.labels.numbered(reports))
         force_setattr(location, "may_be", self.doubts.of_unlocated(revision, sound.may_be))
         self._published.record(revision)
+
+    def free(self, standing: Revision, kept_ids: list[int]) -> None:
+        """Publish a `delayed` line again, with only some of its reports."""
+        self._date()
+        self._amend(
+            Revision(standing.location, kept_ids, self.labels.labelled(kept_ids)), heard_by=len(kept_ids)
+        )
 
     def doubt(self, later: Later, epoch: Epoch) -> None:
         """Publish some lines again, with a doubt that has only since arisen."""

@@ -5,6 +5,7 @@ from itertools import accumulate, chain, compress, filterfalse, pairwise
 import numpy as np
 
 from soundfix.feed.history import Revision
+from soundfix.locate.any_source import places_m
 from soundfix.model.arrays import Table
 from soundfix.site.bursts.dissent import may_hear, point_alike, with_redated
 from soundfix.site.bursts.further_shots import (
@@ -15,17 +16,20 @@ from soundfix.site.bursts.further_shots import (
     overlaps,
     well_timed,
 )
+from soundfix.site.bursts.leftovers import PASSING_S
 from soundfix.site.bursts.origins import Origin, origin_of
+from soundfix.site.bursts.readings import read_by_map
 from soundfix.site.bursts.search import LEAST_ARRAYS, LEAST_HEARERS, WINDOW_S, Burst, Role, are_near
 from soundfix.site.bursts.steady_saws import SAW_GAP_S
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
 from soundfix.site.feed.announcer import Announcer, is_unplaced
 from soundfix.site.feed.feed_writer import FeedWriter
-from soundfix.site.feed.places import SAW
+from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
 
 _SAW_LINES_S = 60.0  # A saw that goes on with no position gets a line this often.
+_LONGEST_FLIGHT_S = 15.0  # Sound goes 5 km in this time.
 # Among more events at once, some would explain any burst by chance. A busy part may have thousands.
 _MOST_SHOTS, _MOST_ENGINES = 40, 200
 
@@ -56,6 +60,8 @@ class LastAccount:
             holders = (event for event, _ in self._published.owning(burst.earlier_ids))
             events = list({each.location.event: each for each in chain(holders, events)}.values())
         events = [each for each in events if not each.location.sort and each.location.kind != SAW]
+        # Two reports from a degraded region make an event with no incident, which has alerted nobody.
+        events = [each for each in events if each.location.incident]
         if len(events) > _MOST_SHOTS:
             return
         shots = self._with_reports(events)
@@ -78,12 +84,12 @@ class LastAccount:
         if is_passing.mean() > 1 / 2:
             if incident:
                 self._announcer.write(burst, free, time_s, places, epoch, incident, may_repeat=True)
-        elif self._announcer.weigh(burst, free, epoch) != Origin.FAR:
+        elif weighed := self._announcer.weigh(burst, free, epoch):
             alike = (line.incident for line, own in shots if point_alike(free, own).mean() > 1 / 2)
             # Arrays that a shot's line lacks may have heard that shot, by clocks that are out.
             is_apart = any(not np.isin(free["array"], own["array"]).any() for _, own in shots)
             incident = next(alike, None) if incident else None
-            self._announcer.write(burst, free, time_s, places, epoch, incident, may_repeat=is_apart)
+            self._announcer.write(weighed, free, time_s, places, epoch, incident, may_repeat=is_apart)
 
     def _judge_saw(self, burst: Burst, free: Table, time_s: float, places: Places, epoch: Epoch) -> None:
         """Write a line for a saw that goes on, unless the last minute's lines may be of it.
@@ -110,8 +116,21 @@ class LastAccount:
         read_s = epoch.clock_index.read(free)[1]
         times_s = np.unique(np.append(read_s[np.isfinite(read_s)], burst.heard_s).round())
         found = (self._published.between(at_s - 2 * WINDOW_S, at_s + WINDOW_S) for at_s in times_s.tolist())
-        events = list({each.location.event: each for each in chain.from_iterable(found)}.values())
+        far = self._far_shots(burst, free, epoch)
+        events = list({each.location.event: each for each in chain(*found, far)}.values())
         return self._heard_near(events, burst, places)
+
+    def _far_shots(self, burst: Burst, free: Table, epoch: Epoch) -> list[Revision]:
+        """Return the shots that were fired well before a burst, and so far off that they arrived with it."""
+        if not len(read := read_by_map(free, epoch)):
+            return []
+        earlier = self._published.between(burst.heard_s - _LONGEST_FLIGHT_S, burst.heard_s - WINDOW_S)
+        shots = [each for each in earlier if each.location.ellipse and each.location.kind == SHOT]
+        lines = np.array([(each.location.x, each.location.y, each.location.time) for each in shots], float)
+        x_m, y_m, time_s = lines.reshape(-1, 3).T[..., None]
+        way_s = np.abs(x_m + 1j * y_m - places_m(read)) / read["speed_mps"]
+        is_due = np.abs(read["time_s"] - way_s - time_s) < PASSING_S
+        return list(compress(shots, (is_due.mean(axis=1) > 1 / 2).tolist()))
 
     def _with_reports(self, events: list[Revision]) -> Shots:
         """Each reading of history takes milliseconds, however few the reports."""

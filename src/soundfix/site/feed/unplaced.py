@@ -2,7 +2,7 @@
 
 It runs the searches of `site/bursts/`, and keeps the spans of reports that are still owed one.
 A burst that is left over beside a located sound either disputes its position, or is a second sound.
-One that the map shows to be from far outside the site gets no line.
+A shot that the map shows to be from far outside the site gets a line that says `distant`.
 """
 
 import math
@@ -19,7 +19,6 @@ from soundfix.model.report import Roster
 from soundfix.site.bursts.dissent import dissent, heard_apart, is_another_sound, with_redated
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.missed import missed_bursts, with_span
-from soundfix.site.bursts.origins import Origin
 from soundfix.site.bursts.search import LEAST_ARRAYS, WINDOW_S, Burst, Role
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
@@ -31,7 +30,6 @@ from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.site.feed.last_account import LastAccount
 from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.unsettled import UNPLACED_WAIT_S
 from soundfix.site.feed.withdrawals import Withdrawals
 
 _BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms.
@@ -193,8 +191,8 @@ class Unplaced:
         holders = [event for event, _ in owners if self._may_be_of(burst, event)]
         bangs = list(filter(_is_bang, holders))
         if all(map(is_unplaced, holders)):
-            if self._announcer.weigh(burst, free, epoch) != Origin.FAR:
-                self._announcer.write(burst, free, time_s, places, epoch)
+            if weighed := self._announcer.weigh(burst, free, epoch):
+                self._announcer.write(weighed, free, time_s, places, epoch)
         elif (
             0 < len({each.location.incident for each in bangs}) <= _MOST_SOURCES
             and self._kinds[burst.kind] != SAW
@@ -202,8 +200,10 @@ class Unplaced:
             self._judge_beside(bangs, burst, free, places, epoch)
 
     def _may_be_of(self, burst: Burst, event: Revision) -> bool:
-        """A saw's event explains no burst of shots."""
-        return event.location.kind != SAW or self._kinds[burst.kind] == SAW
+        """A saw's event explains no burst of shots, and one that has alerted nobody explains none at all."""
+        return bool(event.location.incident) and (
+            event.location.kind != SAW or self._kinds[burst.kind] == SAW
+        )
 
     def _judge_beside(
         self, bangs: list[Revision], burst: Burst, free: Table, places: Places, epoch: Epoch
@@ -220,13 +220,10 @@ class Unplaced:
         found = dissent(with_redated(lines, epoch), free, epoch, self._feed_writer.now_s)
         others = np.union1d(found.within, found.beyond)
         if len(others) >= max(_FEWEST_DISSENTING, _DISSENTING_SHARE * len(found.agreeing)):
-            if (
-                self._announcer.weigh(burst, theirs := free[np.isin(free["array"], others)], epoch)
-                == Origin.FAR
-            ):
-                return
-            if len(found.beyond) > 2 * len(found.within):
-                self._announcer.write(burst._replace(hearers=theirs["array"]), theirs, time_s, places, epoch)
+            theirs = free[np.isin(free["array"], others)]
+            weighed = self._announcer.weigh(burst._replace(hearers=theirs["array"]), theirs, epoch)
+            if weighed and (weighed.is_distant or len(found.beyond) > 2 * len(found.within)):
+                self._announcer.write(weighed, theirs, time_s, places, epoch)
                 return
             for event in filter(labels.is_home, bangs):
                 self._feed_writer.widen(event)
@@ -246,16 +243,17 @@ class Unplaced:
                 if not is_unplaced(event) or set(event.report_ids).isdisjoint(burst.earlier_ids)
                 if self._may_be_of(burst, event)
             ]
-            if (near and not self._is_beside(near, burst, free, epoch)) or (
-                self._announcer.weigh(burst, free, epoch) == Origin.FAR
-            ):
+            if near and not self._is_beside(near, burst, free, epoch):
                 return
+            if not (weighed := self._announcer.weigh(burst, free, epoch)):
+                return
+            burst = weighed
         apart_s = np.abs(epoch.clock_index.read(free)[1] - burst.heard_s)
         # Behind a slow link, receipts put a shot's spare reports beside the shots of another moment.
         if burst.role == Role.BESIDE and np.mean(apart_s >= 2 * WINDOW_S) > 1 / 2:
             return
         is_read = apart_s < 2 * WINDOW_S
-        if is_read.mean() > 1 / 2 and time_s > self._feed_writer.now_s - UNPLACED_WAIT_S / 2:
+        if is_read.mean() > 1 / 2:
             free = free[is_read]
         else:
             received_s = float(free["received_s"][len(free) // 2])

@@ -1,4 +1,7 @@
-"""The events that are still only `delayed`, each of which is owed a position or a retraction.
+"""The `delayed` events that belong to no incident, each of which is owed a position or a retraction.
+
+Such an event is two reports from a degraded region, which may have met by chance. A `delayed` event that has
+an incident is a sound that was surely heard. It stands, whether or not a map ever locates it.
 
 The feed says which they are, and each is the business of the part that is home to its first report. The
 checkpoint holds only a cursor before which there is none, and a new owner reads the feed back to there.
@@ -11,14 +14,9 @@ from typing import NamedTuple
 from soundfix.feed.history import History, Revision
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
-from soundfix.site.health.regions import UNPLACED
 
 # One is retracted once its region has been healthy this long, and what had come in by then is swept.
 _BACKLOG_WAIT_S = 60.0
-# A sound that no map has placed was still real, so its line stands while a map may yet come. But a new leader
-# reads the feed back to it, and a feed that has grown by so many lines has long had its map.
-UNPLACED_WAIT_S = 7 * 86_400.0
-_UNPLACED_WAIT_LINES = 50_000
 _RETRACTIONS_A_SECOND, _RETRACT_SPAN_S = 200, 30.0  # and the span of sound time that they may lie in
 _RETRACT_STEPS = 16  # On a large site that span is so many of `Published.step_s`, which is over a second.
 
@@ -44,15 +42,14 @@ class Unsettled:
 
     @property
     def settled_cursor(self) -> int:
-        """No event of this part's whose newest line is at or before this cursor is still `delayed`."""
+        """No such event of this part's has its newest line at or before this cursor."""
         cursor = min((line.cursor - 1 for line in self._open.values()), default=self._published.cursor)
         return min(cursor, self._inherited_cursor) if self._reading else cursor
 
     @property
     def pending(self) -> bool:
         """Whether time alone will soon settle any."""
-        waiting = {UNPLACED, *self._feed_writer.degraded}
-        return any(line.region not in waiting for line in self._open.values())
+        return any(line.region not in self._feed_writer.degraded for line in self._open.values())
 
     def inherit(self, settled_cursor: int) -> None:
         """Take over ground whose former owner had got so far."""
@@ -104,16 +101,11 @@ class Unsettled:
             self._open.pop(event, None)
 
     def _has_waited(self, line: _Open, now_s: float) -> bool:
-        if line.region == UNPLACED:
-            is_buried = self._published.cursor > line.cursor + _UNPLACED_WAIT_LINES
-            return now_s > line.time_s + UNPLACED_WAIT_S or (
-                is_buried and now_s > line.seen_s + _BACKLOG_WAIT_S
-            )
         return now_s - max(line.seen_s, self._degraded_s.get(line.region, line.seen_s)) > _BACKLOG_WAIT_S
 
     def _is_own(self, line: Revision) -> bool:
-        is_delayed = line.location.status == "delayed" and bool(line.report_ids)
-        return is_delayed and self._feed_writer.labels.is_home(line)
+        is_owed = line.location.status == "delayed" and not line.location.incident and bool(line.report_ids)
+        return is_owed and self._feed_writer.labels.is_home(line)
 
     def _keep(self, line: Revision) -> None:
         if self._is_own(line):

@@ -22,7 +22,7 @@ _SAME_SOUND_S = 30.0  # The shots of one volley count once.
 _DEGRADING_MISFITS = 2  # One sound that fits no place may have been thunder.
 _DEGRADING_SOUNDS = 3  # A region that loses so many is of little use, however right its map.
 _OPEN_SHARE = 0.5  # A sound is open while more than this share of its arrays have located nothing since.
-_OPEN_S = 7 * 86_400.0  # It is forgotten after this long, as is its line.
+_OPEN_S = 7 * 86_400.0  # It is forgotten after this long.
 _MOST_OPEN = 50
 
 
