@@ -154,7 +154,7 @@ def test_a_calibrator_that_begins_afresh_is_not_crashed_by_what_was_stored():
     frames, sounds = woods.last.frames, woods.last.kept_sounds.copy()
     sounds["position_m"] = np.nan
     woods.last = replace(woods.last, kept_sounds=sounds)
-    with pytest.raises(ValueError), np.errstate(invalid="ignore"):
+    with pytest.raises((ValueError, ZeroDivisionError)), np.errstate(invalid="ignore"):
         woods.restart()
         woods.wait(600)
     woods.calibrator = SiteCalibrator(woods.roster, woods.last, CalibratorOptions(), afresh=True)

@@ -1,7 +1,7 @@
 """Notes the moments at which many neighbours broke a silence together, whether or not the map explains them.
 
 A map that is wrong for a whole group of arrays finds no sounds by which to mend itself. Bursts are the
-evidence against it.
+evidence against it, unless they have an innocent reading: a far sound, or clocks that were misread.
 """
 
 import math
@@ -10,12 +10,18 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.estimator.belief import Belief, Sound
+from soundfix.calibrate.estimator.clock_errors import runs_of
 from soundfix.calibrate.estimator.detections import Window
 from soundfix.calibrate.estimator.options import GroupOptions
+from soundfix.calibrate.estimator.search import arrivals_of
+from soundfix.calibrate.tied.receipts import Receipts
+from soundfix.locate.any_source import HEARING, likeliest_source
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.tables import recast
 
 _MOMENT_S = 8.0
+_FAR_SHARE = 0.5  # A far source must fit this share of a burst's placed hearers.
 _BEYOND_REACH = 1.3  # times the range of a sound's farthest direct report
 _SAME_SPOT_S, _ALIKE_SHARE = 0.05, 2 / 3  # So many hearers' times agree so well for one spot.
 
@@ -26,6 +32,8 @@ class Burst(NamedTuple):
     onsets: Table
     """Each hearer's first `DETECTION` row."""
     listening: Ints
+    lead_variances_s2: Floats | float = 0.0
+    """What receipts leave unknown of the onsets' times."""
 
     def share_of(self, sound: Sound) -> float:
         """Return the share of its hearers that have a direct report of a sound."""
@@ -35,6 +43,28 @@ class Burst(NamedTuple):
         """Return the sounds of its moment that any of its hearers heard, with the largest share first."""
         own = (each for each in sounds if abs(each.time_s - self.time_s) < _MOMENT_S and self.share_of(each))
         return sorted(own, key=self.share_of, reverse=True)
+
+    def redated(self, receipts: Receipts) -> "Burst":
+        """Return it as its hearers' clocks now date it. Those whose receipts are gone keep their dates."""
+        onsets = self.onsets.copy()
+        onsets["run"], times_s = runs_of(receipts, onsets), onsets["array_time_s"]
+        leads_s, covariances_s2, is_known = receipts.posterior(onsets["run"], times_s[:, None])
+        is_known = is_known[:, 0] & (onsets["run"] != NO_ROW)
+        onsets["time_s"][is_known] = (times_s - leads_s[:, 0])[is_known]
+        time_s, variances_s2 = float(np.median(onsets["time_s"])), covariances_s2[:, 0, 0].clip(0) * is_known
+        return self._replace(time_s=time_s, onsets=onsets, lead_variances_s2=variances_s2)
+
+    def is_from_afar(self, belief: Belief, receipts: Receipts, speed_mps: float) -> bool:
+        """Return whether the present map explains it best by a source beyond where faults seek one."""
+        rows, options = belief.rows_at(self.onsets["array"], self.time_s), belief.options.groups
+        if len(onsets := self.onsets[rows != NO_ROW]) < options.smallest_group:
+            return False
+        found = arrivals_of(belief, onsets, belief.placements[rows[rows != NO_ROW]], np.ones(1), receipts)
+        read = recast(found, HEARING)
+        read["clock_sigma_s"], read["speed_mps"] = found["sigma_s"], speed_mps
+        read["bearing_rad"][np.isinf(found["bearing_variance"])] = np.nan
+        near, far = (likeliest_source(read, options.reach_m, is_far, True) for is_far in (False, True))
+        return far.nats > near.nats and len(far.arrays) >= _FAR_SHARE * len(read)
 
     def is_of_two_guns(self, belief: Belief) -> bool:
         """Return whether a sound fits many of its hearers, and another does too, or a group is out of reach.

@@ -24,8 +24,8 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.known_sounds import NOTED
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import CHAINSAW_KIND
+from soundfix.model.tables import joined
 
 _MOST_AT_ONCE = 3  # So many sounds may be found in one window of one patch.
 _TOGETHER_HALF_RANGES = 1.6  # Arrays within so many half ranges of each other may have heard one sound.
@@ -77,7 +77,7 @@ class Estimator:
                 span_s = time_s - options.search.earliest_s, time_s + options.search.latest_s
                 window = detections.window(self._patch(centre_m).arrays, *span_s, time_s, now_s)
                 effort.spend(Task.JOINT_SOUND)
-                bursts += filter(None, [find_burst(window, centre_m, options.groups)])
+                bursts += filter(None, [self._near_burst(window, centre_m)])
         self._groups.recall([each for each in bursts if not self._would_pass_for_moves(each)])
 
     def examine(self, now_s: float, effort: Effort) -> bool:
@@ -150,8 +150,12 @@ class Estimator:
         around = self.detections.between(first_s - options.search.latest_s, last_s + options.search.latest_s)
         if len(arrays := np.unique(around["array"])) < options.association.fewest_hearers:
             return
-        rows = belief.rows_at(arrays, first_s)
-        arrays, places_m = arrays[rows != NO_ROW], belief.placements["state"][rows[rows != NO_ROW], :2]
+        # Arrays with no place are sought at their ties, or no burst could bring a whole group of them back.
+        known = joined(
+            belief.placements[belief.standing(first_s)], belief.ties[belief.ties["until_s"] == np.inf]
+        )
+        arrays, _, rows = np.intersect1d(arrays, known["array"], return_indices=True)
+        places_m = known["state"][rows, :2]
         radius_m = _TOGETHER_HALF_RANGES * belief.learned.half_range_m
         clusters = KDTree(places_m).query_ball_point(places_m, radius_m)
         sizes = np.array([len(cluster) for cluster in clusters]) * np.isin(arrays, seeds["array"])
@@ -183,7 +187,7 @@ class Estimator:
         window = self.detections.window(
             patch.arrays, span_s[0] - search.earliest_s, span_s[1] + search.latest_s, sum(span_s) / 2, now_s
         )
-        burst = find_burst(window, centre_m, options.groups)
+        burst = self._near_burst(window, centre_m)
         air = Air(expected_speed_mps(self.belief, self.told_speed_mps), self.belief.learned.half_range_m)
         if burst and self._examine_again(self._groups.reread_steps(burst, air, effort)):
             return True
@@ -198,6 +202,12 @@ class Estimator:
         if burst and self._examine_again(self._groups.mend(burst, patch.arrays, air, effort)):
             return True
         return has_learned or (burst is not None and bool(self.belief.placements["disputed_m"].any()))
+
+    def _near_burst(self, window: Window, centre_m: Floats) -> Burst | None:
+        """Return the window's burst, unless a far sound explains it. That is no evidence against the map."""
+        belief, speed_mps = self.belief, expected_speed_mps(self.belief, self.told_speed_mps)
+        burst = find_burst(window, centre_m, belief.options.groups)
+        return None if burst and burst.is_from_afar(belief, self.receipts, speed_mps) else burst
 
     def _would_pass_for_moves(self, burst: Burst) -> bool:
         """Return whether it is of two guns, among arrays whose reboots make a move easy to believe."""

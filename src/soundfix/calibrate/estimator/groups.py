@@ -53,9 +53,8 @@ class GroupFaults:
         if not (bursts := self._keep(burst)):
             return math.inf
         # One that was heard mostly beyond the patch says next to nothing of it.
-        bursts = [each for each in bursts[:-1] if np.isin(each.onsets["array"], arrays).mean() > 1 / 2] + [
-            burst
-        ]
+        bursts = [each for each in bursts[:-1] if np.isin(each.onsets["array"], arrays).mean() > 1 / 2]
+        bursts = [each.redated(self._receipts) for each in (*bursts, burst)]
         sounds, reboots = burst.sounds_among(belief.sounds), reboots_of(self._receipts.runs)
         share, first_s = burst.share_of(sounds[0]) if sounds else 0.0, bursts[0].time_s - options.burst_gap_s
         misfits = np.setdiff1d(burst.onsets["array"], sounds[0].direct["array"] if sounds else [])
@@ -80,6 +79,7 @@ class GroupFaults:
         lately = reboots["array"][reboots["on_s"] > bursts[0].time_s - options.crew_gap_s]
         # Where most hearers have moved alike, it is those that have stayed that misfit.
         are_shuffled = len(misfits) > (1 - options.whole_share) * len(burst.onsets)
+        are_shuffled |= bool(hearers["disputed_m"].any())
         are_shuffled &= bool(np.isin(burst.onsets["array"], lately).sum() >= options.shortest_run)
 
         def likeliest(tried: list[Burst]) -> Run | None:
@@ -121,17 +121,20 @@ class GroupFaults:
         return True
 
     def _keep(self, burst: Burst) -> list[Burst]:
-        """Return the bursts of its ground, if it is a new one. A fuller view of the last takes its place."""
+        """Return the bursts of its ground, if it is a new one. A fuller view of an old one replaces that."""
         options, reach_m = self._belief.options.groups, 2 * self._belief.options.search.radius_m
         near, far = list[Burst](), list[Burst]()
         for each in self._bursts:
             (near if math.dist(each.centre_m, burst.centre_m) < reach_m else far).append(each)
         if near and burst.time_s < near[-1].time_s + options.burst_gap_s:
-            if abs(burst.time_s - near[-1].time_s) > options.crossing_s or len(burst.onsets) <= len(
-                near[-1].onsets
-            ):
-                return []
-            near.pop()
-        near = [*near, burst][-options.most_bursts :]
+            # Clocks that were misread by seconds gave a partial view, whose time was wrong too.
+            for at, each in enumerate(near):
+                is_same = np.isin(each.onsets["id"], burst.onsets["id"]).any()
+                is_same |= abs(burst.time_s - each.time_s) <= options.crossing_s
+                if is_same and len(burst.onsets) > len(each.onsets):
+                    near[at] = burst
+                    break
+        else:
+            near = [*near, burst][-options.most_bursts :]
         self._bursts = far + near
-        return near
+        return near if near[-1] is burst else []

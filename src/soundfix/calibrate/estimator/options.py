@@ -336,6 +336,10 @@ class GroupOptions:
     run_log_odds: float = -18.0
     longer_run_log_odds: float = -3.0
     """Of a run of arrays that each stand at the next one's place, and of a proven run's going on."""
+    return_log_odds: float = -9.0
+    """That some arrays stand at their ties after all, though sounds have put them elsewhere."""
+    burst_log_odds: float = 6.0
+    """Any one burst may mislead, as a volley with lost reports does. So the best says no more than this."""
     shortest_run: int = 3
     doubted_chance: float = 0.2
     sure_chance: float = 0.8

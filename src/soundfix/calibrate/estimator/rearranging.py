@@ -5,10 +5,12 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.estimator.belief import HEADING, HEIGHT, LAG, TILT_X, Belief, new_label
-from soundfix.calibrate.estimator.bursts import Burst
+from soundfix.calibrate.estimator.bursts import Burst, of_distinct_spots
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import joined
+
+_INNOCENT_SHARE = 0.4
 
 
 class Order(NamedTuple):
@@ -89,16 +91,19 @@ def set_unexplained_aside(belief: Belief, bursts: list[Burst], reboots: Table) -
     rows = np.flatnonzero(placements["until_s"] == np.inf)
     arrays, misfits, fits = placements["array"][rows], np.zeros(len(rows)), np.zeros(len(rows))
     on_s = np.array([reboots["on_s"][reboots["array"] == array].max(initial=-np.inf) for array in arrays])
+    on_s[on_s == -np.inf] = np.inf
     # One that sounds have placed since its reboot has been found again.
     on_s[
         (on_s - 2 <= placements["from_s"][rows]) & (placements["spot"][rows] != placements["spot"][rows - 1])
     ] = np.inf
-    for burst in bursts:
-        is_explained = any(
-            burst.share_of(each) >= options.explained_share for each in burst.sounds_among(belief.sounds)
+    # Slow radios and echoes spoil part of a burst too, so less will do unless a crew has handled the array.
+    least_shares = np.where(placements["hung_s"][rows] >= on_s - 2, options.explained_share, _INNOCENT_SHARE)
+    for burst in of_distinct_spots(bursts):
+        is_explained = (
+            max(map(burst.share_of, burst.sounds_among(belief.sounds)), default=0.0) >= least_shares
         )
         has_heard = np.isin(arrays, burst.onsets["array"]) & (burst.time_s > on_s)
-        misfits, fits = misfits + has_heard * (not is_explained), fits + has_heard * is_explained
+        misfits, fits = misfits + has_heard * ~is_explained, fits + has_heard * is_explained
     if (is_moved := (misfits >= options.misfits_to_move) & (fits == 0)).sum() < options.smallest_group:
         return False
     placements["until_s"][rows[is_moved]], placements["is_stale"][rows[is_moved]] = on_s[is_moved] - 1, True

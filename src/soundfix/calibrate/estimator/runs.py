@@ -61,11 +61,15 @@ class _Trial:
         self._has_moved = is_there & (order.targets["array"] != order.arrays)
         stays_lost = np.isnan(now_m[:, 0]) & (np.isnan(targets_m[:, 0]) | ~layouts.has_heard[rows])
         self.is_change = ~is_there & ~stays_lost
+        is_taken = (cdist(targets_m, layouts.present_m[:, -1]) < belief.options.faults.same_place_m).any(
+            axis=1
+        )
+        self._is_harmless = np.isnan(now_m[:, 0]) & ~is_taken
+        """The rows whose change would take no array's place away."""
         is_moved = self.is_change[:, None] & (layouts.times_s > order.since_s[:, None])
         self.moved_m = layouts.present_m.copy()
         self.moved_m[rows] = np.where(is_moved[..., None], targets_m[:, None], layouts.present_m[rows])
         self._present_m, self._half_range_m = present[-1, :2], belief.learned.half_range_m
-        self._present = layouts.log_likelihoods(layouts.present_m, present, self._since_s).sum()
 
     def refined(self, fixes: Floats, effort: Effort) -> list[Run]:
         """Choose the run for the bursts' fixes and the fixes for the run, in turn."""
@@ -84,22 +88,21 @@ class _Trial:
             layout_m = layouts.present_m.copy()
             layout_m[self._rows[members]] = self.moved_m[self._rows[members]]
             fixes = layouts.locate(layout_m, effort)
-        # A run that has been proven needs little evidence to go on.
+        # A run that has been proven needs little evidence to go on, and so does one that only fills gaps.
         goes_on = (members & self._has_moved).sum() >= self._options.shortest_run
-        goes_on |= np.isnan(layouts.present_m[self._rows[members & self.is_change], -1]).all()
+        goes_on |= self._is_harmless[members & self.is_change].all()
         if not len(rows := np.flatnonzero(members & self.is_change)) or (
             len(rows) < self._options.shortest_run and not goes_on
         ):
             return []
-        # Of two layouts that both misfit a burst, as they do thunder, the better proves nothing.
-        if layouts.timed_share(layout_m, fixes) < self._options.explained_share:
+        if not (evidence := layouts.evidence(layout_m, self._since_s, effort)):
             return []
-        evidence = float(layouts.log_likelihoods(layout_m, fixes, self._since_s).sum() - self._present)
-        # One burst may be of thunder or of two guns, so alone it must say twice as much.
-        is_alone = (layouts.times_s > self._order.since_s[rows].min()).sum() < 2
-        log_prior = (
-            self._options.longer_run_log_odds if goes_on else self._options.run_log_odds * (1 + is_alone)
-        )
+        options, is_return = self._options, (self._order.targets["array"] == self._order.arrays)[rows].all()
+        log_odds = min(evidence.total, evidence.corroborated + options.burst_log_odds)
+        if goes_on:
+            log_odds += options.longer_run_log_odds
+        else:
+            log_odds += options.return_log_odds if is_return else options.run_log_odds
         # An array that may or may not be in the run has no place until sounds decide.
         targets, rows = (
             self._order.targets.copy(),
@@ -111,8 +114,8 @@ class _Trial:
             Run(
                 self._order._replace(targets=targets),
                 rows,
-                evidence + log_prior,
-                evidence,
+                log_odds,
+                evidence.total,
                 fixes[-1, :2] - self._present_m,
             )
         ]

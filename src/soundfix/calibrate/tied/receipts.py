@@ -13,6 +13,7 @@ from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S, QUANTILES
 from soundfix.calibrate.state.working_map import CLOCK_MEMORY_S
 from soundfix.calibrate.tied.backlogs import QUEUED_S, are_queued
 from soundfix.calibrate.tied.beat_waits import Waits, find_waits
+from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.lead_fit import AHEAD_S, BUNCHED_S, LEAST_RECEIPTS, MEMORY_S, LeadFit, has_beats
 from soundfix.calibrate.tied.links import first_link_s, first_shared_links
 from soundfix.calibrate.tied.runs import (
@@ -35,6 +36,7 @@ from soundfix.model.tables import joined, ranks, renumbering, widened
 
 _SINGLE_RECEIPTS = 96  # A run keeps so many as they came. Older ones are summed by the hour.
 _FIT_GAP_S = 900.0  # Heartbeats bring too little news to fit them more often than this.
+_REFUTING_S = 1.0  # A receipt that beats a young line by this and the radio's spread shows it to be late.
 _MOST_STAGES = 12  # Receipts of many hours that come at once are fitted in up to so many stages.
 _UNREAD_S = 10.0  # An epoch may not have had the reports that came within this time before its fit.
 _COARSE_RECEIPTS = 8  # A run keeps so many, which are enough to show a step.
@@ -63,7 +65,7 @@ class Receipts:
         """The size of a slight step that some leads have taken, while it is not yet clear which."""
         self._fitted_s = self._sought_s = -np.inf
         self.waits = Waits()
-        self._num_fitted = self._num_daily = 0
+        self._refuted, self._num_fitted, self._num_daily = set[int](), 0, 0
 
     @property
     def usual_delay_s(self) -> float:
@@ -94,7 +96,7 @@ class Receipts:
         return has_beats(self._receipts) or self._num_daily > LEAST_RECEIPTS * len(self.heard)
 
     def observe(self, reports: Table) -> list[int]:
-        """Return the arrays for which one of these reports is the first of its boot."""
+        """Return the arrays whose clocks need a fit: those of new boots, and young ones that were late."""
         keys, rebooted = reports[["array", "boot"]].tolist(), []
         if not self._newest.keys() >= set(keys):
             firsts = {key: row for row, key in reversed(list(enumerate(keys))) if key not in self._newest}
@@ -107,7 +109,8 @@ class Receipts:
         beats, whole = reports["kind"] == HEARTBEAT_KIND, reports["array_time_s"] % 1 == 0
         arrivals["beat"], arrivals["coarse"] = beats & ~whole, beats & whole
         self._arrivals.append(arrivals)
-        return rebooted
+        self._refuted.update(self._refuted_by(arrivals))
+        return rebooted + list(self._refuted if self._has_late_clocks else ())
 
     def present(self, num_arrays: int) -> Ints:
         """Return each array's newest run, which is the one whose last report was made last; or NO_ROW."""
@@ -119,7 +122,7 @@ class Receipts:
     def fit(self, now_s: float) -> None:
         """Take in the new receipts and fit every run that has any, unless the last fit is still good."""
         is_recent = now_s < self._fitted_s + _FIT_GAP_S and self._num_fitted == len(self.runs)
-        if self.are_frequent and is_recent and not len(self.queued_arrays):
+        if self.are_frequent and is_recent and not (self._has_late_clocks or len(self.queued_arrays)):
             return
         arrivals, self._arrivals = joined(self._receipts[:0], *self._arrivals), []
         for end_s in self._stages_s(arrivals["received_s"]):
@@ -131,7 +134,7 @@ class Receipts:
         self._take(arrivals, now_s)
         self.waits = find_waits(self._receipts, self.runs, self._leads.law.spread_s) or self.waits
         self._forget(now_s)
-        self._fitted_s, self._num_fitted = now_s, len(self.runs)
+        self._fitted_s, self._num_fitted, self._refuted = now_s, len(self.runs), set()
         self._num_daily = int(
             ((self._receipts["received_s"] > now_s - _DAY_S) & ~self._receipts["coarse"]).sum()
         )
@@ -149,6 +152,19 @@ class Receipts:
         """As `LeadFit.posterior`. A true clock is known at all times."""
         means_s, covariances_s2, is_known = self._leads.posterior(self.runs, rows, array_times_s)
         return means_s, covariances_s2, self.true_clocks | is_known
+
+    @property
+    def _has_late_clocks(self) -> bool:
+        """Fewer are outvoted at any sound, and are not worth a fit of all the site's clocks."""
+        return len(self._refuted) >= FEWEST_ARRAYS
+
+    def _refuted_by(self, arrivals: Table) -> list[int]:
+        """Return the arrays whose young lines some receipts beat. A boot's first reports may have waited."""
+        runs = self.runs
+        is_young = runs["fitted"] & (runs["last_s"] - runs["first_s"] < _FIT_GAP_S) & (not self.true_clocks)
+        own = runs[(arrivals := arrivals[is_young[arrivals["run"]]])["run"]]
+        early_s = arrivals["lead_s"] + own["link_s"] - leads_s(own, made_s(arrivals))
+        return list(own["array"][early_s > _REFUTING_S + self._leads.law.spread_s].tolist())
 
     def _stages_s(self, received_s: Floats) -> list[float]:
         """Return the times, before the present, at which to fit some new receipts.
