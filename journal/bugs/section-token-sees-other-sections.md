@@ -5,5 +5,5 @@
 - **Cause.** The token's limit was an ordinary filter, and a filter passes every revision after one that matched. A `delayed` line matches by its region's box. Apart from that, history showed every retracted incident to everyone, since it has no place.
 - **Fix.** `web/sections.py` decides both. On the feed, a line that lies elsewhere is replaced by a bare retraction. In history, a retracted event or incident is judged by its last line that stood.
 - **An option that lost.** Sending nothing would have left the `delayed` line, or a first position inside the section, on the ranger's map for good. A new status would not have been understood by existing clients.
-- **Not covered.** A line of an untied map may be in any section, so the feed gives it to every token, also on a resume after ties have come.
+- **Later.** [Lines of an untied map](section-token-sees-an-untied-map.md) were left out of this fix.
 - **Test.** `tests/web/test_section_tokens.py` calls every route that the OpenAPI document lists.

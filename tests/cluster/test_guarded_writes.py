@@ -16,6 +16,7 @@ from soundfix.web.app import CALLS
 from soundfix.web.calls import SERVICE, Call, reply
 from tests.support.cluster.guarded_writes import TIES, bystander, cluster, issue, together, unstarted  # noqa: F401
 from tests.support.cluster.service import stored_reports
+from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import START_S, report
 
 # ruff: noqa: F811
@@ -265,3 +266,15 @@ def test_a_report_that_an_honest_token_brought_too_outlasts_the_other_s_withdraw
         cluster.call(node, node.service.submit([report()], Sender(name)))
     cluster.call(node, node.service.withdraw("stolen", None, 0.0, None, "Ada"))
     assert [each.get("withdrawn") for each in stored_reports(cluster, node)] == [None]
+
+
+@open_bug("a node that is cut off answers `/v1/nodes` and `/metrics` by the tokens that it knows")
+def test_a_node_that_cannot_learn_of_a_revocation_does_not_answer_its_token(cluster, monkeypatch):
+    node, other = bystander(cluster)
+    token, secret = issue(cluster, "viewer")
+    monkeypatch.setattr(node.log, "poll", lambda: None)
+    cluster.call(other, other.service.revoke_token(token.id))
+    call = next(call for call in CALLS if (call.method, call.path) == ("GET", "/v1/nodes"))
+    task = node.loop.create_task(serve(node, call, secret))
+    cluster.until(task.done)
+    assert task.exception() is not None

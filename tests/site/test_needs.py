@@ -118,3 +118,10 @@ def test_status_tells_an_admin_and_not_a_viewer(site):  # noqa: F811
     assert "There is no map yet" in told.stdout
     assert "A test sound would help most at 54." in told.stdout
     assert "54." not in kept.stdout
+
+
+@pytest.mark.parametrize(("waited_s", "words"), [(120, "It takes a few minutes"), (1740, "29 minutes")])
+def test_a_first_map_that_is_overdue_is_not_said_to_take_a_few_minutes(waited_s, words):
+    roster, present = Roster(Names(f"a{n}" for n in range(36))), np.ones(36, bool)
+    needs = find_needs(Overview.of(0, Calibration()), roster, present, {}, (), np.False_, 20.0, waited_s)
+    assert words in needs.summary[0]

@@ -148,3 +148,23 @@ def test_it_gets_its_own_marks_however_many_incidents_have_one(node):
     answer = node.ask("GET", "/v1/marks", token=node.south)
     assert answer.status == 200
     assert [each["incident"] for each in answer.json["marks"]] == [line.incident for line in lines[::2]]
+
+
+def test_it_hears_of_a_sound_on_an_untied_map_but_is_not_given_its_position(node):
+    live = node.follow(token=node.south)
+    (line,) = node.publish(node.line(*SECRET_M, tied=False))
+    for feed_lines in (live.until(line), node.follow("after=0", token=node.south).until(line)):
+        assert [(each["status"], each["kind"], each.get("x")) for each in feed_lines] == [
+            ("delayed", "gunshot", None)
+        ]
+    lists = [
+        f"{name}?format={form}" for name in ("events", "incidents") for form in ("json", "csv", "geojson")
+    ]
+    for path in (*lists, f"events/{line.event}", f"incidents/{line.incident}"):
+        own, whole = (
+            node.ask("GET", f"/v1/{path}", token=each).body.decode() for each in (node.south, "viewer")
+        )
+        assert line.incident in own and SECRETS[0] not in own and SECRETS[0] in whole
+    summary = node.ask("GET", "/v1/summary", token=node.south).json
+    assert (summary["unplaced"]["none"], summary["hot_spots"]) == (1, [])
+    assert node.ask("GET", "/v1/events?frame=f1&bbox=1234,3456,1235,3457", token=node.south).status == 403

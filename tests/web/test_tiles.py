@@ -14,7 +14,7 @@ from pmtiles.tile import deserialize_header
 
 from soundfix.formats.tiles import TileFile
 from soundfix.model.errors import InputError
-from tests.support.web.map_page import browser, visit  # noqa: F401
+from tests.support.web.map_page import PHONE, browser, visit  # noqa: F401
 from tests.support.web.map_page import pytestmark as needs_browser
 from tests.support.web.scripted import Node, region, wait_for
 
@@ -104,3 +104,61 @@ def test_the_page_draws_the_right_part_of_a_tile_beyond_its_last_zoom(tmp_path, 
                 and seen == [WATER] * len(seen)
             )
         )
+
+
+@pytest.mark.parametrize(
+    ("label", "data", "media_type"),
+    [
+        ("png8", picture(), "image/png"),
+        ("jpg", picture(), "image/png"),
+        ("application/vnd.mapbox-vector-tile", gzip.decompress(LAKE), "application/vnd.mapbox-vector-tile"),
+        (None, LAKE, "application/vnd.mapbox-vector-tile"),
+    ],
+    ids=["an encoder's setting", "wrong", "a media type", "none"],
+)
+def test_tiles_are_judged_by_their_bytes_whatever_their_label(tmp_path, label, data, media_type):
+    assert TileFile(write(tmp_path, "mbtiles", label, data)).contents.media_type == media_type
+
+
+def test_a_file_with_only_fine_zooms_is_warned_of(tmp_path, caplog):
+    with contextlib.closing(sqlite3.connect(path := write(tmp_path, "mbtiles"))) as file, file:
+        file.execute("UPDATE tiles SET zoom_level = 17")
+    TileFile(path)
+    assert "no tiles below zoom 17" in caplog.text
+
+
+def is_painted(page):
+    pixels = "(all) => all.some((c) => c.getContext('2d').getImageData(0, 0, 512, 512).data.some(Boolean))"
+    return page.eval_on_selector_all("canvas.leaflet-tile", pixels)
+
+
+@needs_browser
+def test_a_missing_zoom_is_drawn_from_a_coarser_one_once_the_network_is_back(tmp_path, visit):
+    with (
+        contextlib.closing(sqlite3.connect(path := write(tmp_path, "mbtiles", "png", picture()))) as file,
+        file,
+    ):
+        file.execute("INSERT INTO tiles VALUES (18, 0, 0, ?)", (picture(),))
+    with Node(tmp_path, tiles_path=path) as node:
+        node.publish(regions=[region()])
+        page, failed = visit(node.url, "", service_workers="block", **PHONE), []
+        page.route("**/v1/tiles/*", lambda route: (failed.append(route), route.abort()))
+        page.fill("#token", "viewer")
+        page.press("#token", "Enter")
+        expect(page.locator("#link")).to_have_text("Live")
+        wait_for(lambda: not is_painted(page) and failed)
+        page.unroute("**/v1/tiles/*")
+        wait_for(lambda: is_painted(page))
+
+
+@needs_browser
+def test_lines_are_drawn_in_a_layer_whose_name_is_also_that_of_an_area(tmp_path, visit):
+    # One line, which leads from the tile's corner to the scripted site, at 2381, 782.
+    line = bytes.fromhex("1802 2208 090000 0a9a259c0c")
+    layer = b"\x0a\x0apark_roads\x12" + bytes([len(line)]) + line
+    with Node(
+        tmp_path, tiles_path=write(tmp_path, "mbtiles", "pbf", b"\x1a" + bytes([len(layer)]) + layer)
+    ) as node:
+        node.publish(regions=[region()])
+        page = visit(node.url, **PHONE)
+        wait_for(lambda: is_painted(page))

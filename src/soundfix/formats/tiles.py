@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import html
+import logging
 import os
 import re
 import sqlite3
@@ -23,9 +24,15 @@ _MEDIA_TYPES = {
     "jpg": "image/jpeg",
     **dict.fromkeys(("pbf", "mvt"), "application/vnd.mapbox-vector-tile"),
 }
+# How each format's tiles begin. A vector tile begins with a layer.
+_STARTS = {"png": rb"\x89PNG", "jpeg": rb"\xff\xd8\xff", "webp": rb"RIFF....WEBP", "avif": rb"....ftypavi"}
+_STARTS["mvt"] = rb"\x1a"
+_START_BYTES = 1024
+_SITE_ZOOM = 12  # At this zoom a phone shows about 10 km.
 _DAMAGE = (sqlite3.Error, OSError, EOFError, ValueError, IndexError, zlib.error)
 
 
+_logger = logging.getLogger(__name__)
 _MOST_LEVELS = 4  # of a PMTiles file's directories
 _directory = functools.lru_cache(16)(deserialize_directory)
 
@@ -52,10 +59,17 @@ class TileFile:
             if not (self._is_pmtiles or start.startswith(b"SQLite format 3")):
                 raise InputError(f"{path} is neither an MBTiles file nor a PMTiles file of version 3")
             name, zooms, credit = self._describe_pmtiles() if self._is_pmtiles else self._describe_mbtiles()
-        if name not in _MEDIA_TYPES:
-            raise InputError(f"{path} has tiles of the format {name!r}, and not {', '.join(_MEDIA_TYPES)}")
         if None in zooms:
             raise InputError(f"{path} has no tiles")
+        if name not in _MEDIA_TYPES:
+            raise InputError(f"{path} has tiles of the format {name!r}, and not {', '.join(_MEDIA_TYPES)}")
+        if zooms[0] > _SITE_ZOOM:
+            _logger.warning(
+                "%s has no tiles below zoom %d, so the map is blank until it is zoomed in that far. "
+                "Add coarser ones, as with `gdaladdo`",
+                path,
+                zooms[0],
+            )
         self.contents = TileSet(
             _MEDIA_TYPES[name], *zooms, html.unescape(re.sub("<[^>]*>", "", credit)).strip()
         )
@@ -76,11 +90,13 @@ class TileFile:
         with self._pmtiles() as reader:
             header, credit = reader.header(), reader.metadata().get("attribution", "")
             _find(reader, 0)
+            first = reader.get_bytes(header["tile_data_offset"], _START_BYTES)
         if header["tile_data_offset"] + header["tile_data_length"] > self._path.stat().st_size:
             raise InputError(f"{self._path} is cut short: copy it again")
         if header["tile_compression"] in (Compression.BROTLI, Compression.ZSTD):
             raise InputError(f"the tiles of {self._path} must be gzipped, or not compressed")
-        return header["tile_type"].name.lower(), (header["min_zoom"], header["max_zoom"]), str(credit)
+        name = _format_of(first, header["tile_type"].name)
+        return name, (header["min_zoom"], header["max_zoom"]), str(credit)
 
     def _describe_mbtiles(self) -> tuple[str, tuple[int, int], str]:
         with self._mbtiles() as query:
@@ -89,7 +105,10 @@ class TileFile:
             least, most = (
                 query(f"SELECT {end}(zoom_level) FROM tiles").fetchone()[0] for end in ("min", "max")
             )
-        name = str(stated.get("format", "png")).lower().removeprefix("image/")
+            (first,) = query("SELECT tile_data FROM tiles WHERE length(tile_data) LIMIT 1").fetchone() or (
+                b"",
+            )
+        name = _format_of(first, str(stated.get("format", "unknown")))
         return name, (least, most), str(stated.get("attribution") or "")
 
     @contextlib.contextmanager
@@ -113,6 +132,13 @@ class TileFile:
             raise InputError(f"{self._path} is not of PMTiles version 3: use `pmtiles convert`") from None
         except _DAMAGE as error:
             raise InputError(f"the tiles in {self._path} cannot be read: {error}") from None
+
+
+def _format_of(tile: bytes, label: str) -> str:
+    """Go by how a tile begins, since programs label the same format in many ways, or not at all."""
+    plain = zlib.decompressobj(31).decompress(tile, _START_BYTES) if tile.startswith(_GZIP_START) else tile
+    known = (name for name, start in _STARTS.items() if re.match(start, plain, re.DOTALL))
+    return next(known, label.lower().removeprefix("image/"))
 
 
 def _find(reader: Reader, tile_id: int) -> bytes:

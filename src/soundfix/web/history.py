@@ -24,7 +24,7 @@ from soundfix.store.queries.types import MAX_PAGE, Line, Page, Query, StoredInci
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download
-from soundfix.web.sections import is_shown, own_sections, wanted_sections
+from soundfix.web.sections import as_shown, is_shown, line_as_shown, own_sections, wanted_sections
 from soundfix.web.tally import VERDICTS
 
 # Few enough rows that writing them holds up the live feed for only a few milliseconds.
@@ -105,7 +105,7 @@ async def get_event(request: web.Request) -> web.Response:
     line = await request.app[SERVICE].event(request.match_info["id"])
     if line is None or not await is_shown(request, line.location):
         raise web.HTTPNotFound(text="there is no such event")
-    return reply(msgspec.Raw(line.json_for(request[TOKEN].role)))
+    return reply(msgspec.Raw(line_as_shown(request, line).json_for(request[TOKEN].role)))
 
 
 @calls.add("GET /v1/events", "viewer", gives=Events, query=_HISTORY)
@@ -215,7 +215,7 @@ async def _incident(request: web.Request) -> StoredIncident:
     incident = await request.app[SERVICE].incident(request.match_info["id"])
     if incident is None or not await is_shown(request, incident):
         raise web.HTTPNotFound(text="there is no such incident")
-    return incident
+    return as_shown(own_sections(request), incident)
 
 
 async def _incidents_named(service: Service, names: Sequence[str]) -> AsyncIterator[StoredIncident]:
@@ -244,7 +244,8 @@ async def _marked(service: Service, incidents: Sequence[StoredIncident]) -> list
 
 async def _events(request: web.Request, query: Query) -> Page[Line]:
     sections, page = wanted_sections(request), await request.app[SERVICE].events(query)
-    return Page([line for line in page.items if is_in_any(sections, line.location)], page.next)
+    lines = [line_as_shown(request, line) for line in page.items if is_in_any(sections, line.location)]
+    return Page(lines, page.next)
 
 
 async def marked_incidents(
@@ -261,7 +262,8 @@ async def shown_incidents(
     """Return the same of some incidents."""
     sections, query = wanted_sections(request), params.history_query(request)
     wanted = [each for each in incidents if is_in_any(sections, each) and not is_left_out(query, each.kind)]
-    marked = await _marked(request.app[SERVICE], wanted)
+    own = own_sections(request)
+    marked = await _marked(request.app[SERVICE], [as_shown(own, each) for each in wanted])
     return [each for each in marked if (each.verdict or "none") in verdicts]
 
 

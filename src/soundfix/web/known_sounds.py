@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
+from soundfix.cluster.service import Service
 from soundfix.cluster.serving.fixes import FixSet
 from soundfix.formats.fix_files import MAX_FILE_BYTES, ignored_columns, refuse_other_epochs
 from soundfix.formats.known_sounds import SOUND_COLUMNS, parse_known_sounds
@@ -14,7 +15,14 @@ from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
 from soundfix.model.known_sound import KnownSound
 from soundfix.site.health.needs import places_of
-from soundfix.site.health.unused_sounds import LATEST_RECEIPT_S, count_hearers, travel_times_s, why_unused
+from soundfix.site.health.unused_sounds import (
+    LATEST_RECEIPT_S,
+    count_hearers,
+    count_locators,
+    search_for,
+    travel_times_s,
+    why_unused,
+)
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.fix_sets import without
 from soundfix.store.segments.directory import END
@@ -56,6 +64,8 @@ class HeardSound(msgspec.Struct):
     heard_by: int
     words: str
     """The same for a person, with whether that is enough."""
+    located: bool = False
+    """Whether an event was located at its place and time. Otherwise those reports may be of other sounds."""
 
 
 class UnusedSounds(msgspec.Struct):
@@ -84,14 +94,10 @@ async def get_unused_test_sounds(request: web.Request) -> web.Response:
     overview, ties, roster = await service.epochs.overview(), await newest_ties(service), service.roster
     places = await asyncio.to_thread(places_of, overview, roster, ties, len(roster.arrays))
     await service.until_archived()
-    began_s = await service.epochs.read(_first_receipt_s) or service.now_s()
+    began_s = await service.epochs.read(first_receipt_s) or service.now_s()
     causes = await asyncio.to_thread(why_unused, sounds, places[~np.isnan(places[:, 0])], began_s)
     judged = list(zip(sounds, causes, strict=True))
-    heard = [
-        _describe(sound, await service.epochs.read(_hearers, sound, places), service.now_s())
-        for sound, cause in judged[-_MOST_COUNTED:]
-        if not cause
-    ]
+    heard = [await _judge(service, sound, places) for sound, cause in judged[-_MOST_COUNTED:] if not cause]
     unused = [UnusedSound(sound, cause) for sound, cause in judged if cause]
     return reply(UnusedSounds(unused, [each for each in heard if each]))
 
@@ -125,6 +131,14 @@ async def remove_test_sounds(request: web.Request) -> web.Response:
     )
 
 
+async def _judge(service: Service, sound: KnownSound, places: Floats) -> HeardSound | None:
+    """Only an event shows that it was heard. A busy forest sends reports together at any time."""
+    lines = (await service.events(search_for(sound))).items
+    if count := count_locators(sound, (line.location for line in lines)):
+        return HeardSound(sound, count, f"heard by {count} arrays", located=True)
+    return _describe(sound, await service.epochs.read(_hearers, sound, places), service.now_s())
+
+
 def _hearers(archive: Archive, sound: KnownSound, places: Floats) -> int | None:
     """Return None if retention has deleted the reports of its time."""
     travel_s = travel_times_s(sound, places, np.isnan(places[:, 0]).sum() <= _MOST_UNPLACED)
@@ -141,14 +155,16 @@ def _describe(sound: KnownSound, count: int | None, now_s: float) -> HeardSound 
     if count is None:
         return None
     if count >= _FEWEST_HEARERS:
-        return HeardSound(sound, count, f"heard by {count} arrays")
+        words = f"not confirmed: perhaps heard by {count} arrays, but no sound has been located there"
+        return HeardSound(sound, count, words)
     who = "only one array" if count else "no array"
     if now_s < sound.time + sound.time_accuracy_s + LATEST_RECEIPT_S:
         return HeardSound(sound, count, f"{who} has reported it yet")
     return HeardSound(sound, count, f"not used: {who} near it reported a sound at that time")
 
 
-def _first_receipt_s(archive: Archive) -> float | None:
+def first_receipt_s(archive: Archive) -> float | None:
+    """Return when the site's first report came, if any has."""
     with archive.snapshot():
         if began_s := archive.horizon().began_s:
             return began_s

@@ -17,6 +17,7 @@ from soundfix.store.archive.reader import Archive
 from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import SERVICE, Calls, reply
 from soundfix.web.condition import stopped_arrays
+from soundfix.web.known_sounds import first_receipt_s
 
 _LOOK_EVERY_S = 60.0
 _RECENT_S = 15.0
@@ -61,8 +62,10 @@ async def _look(service: Service) -> Needs:
     made, stopped = await service.test_sounds.in_force(), stopped_arrays(service, overview)
     present = ~service.census.absent()[: len(stopped)]
     rate_hz = 0.0 if overview.frames else await service.epochs.read(_detections_hz, service.now_s())
+    began_s = await service.epochs.read(first_receipt_s) if rate_hz else None
+    waited_s = service.now_s() - began_s if began_s else 0.0
     return await asyncio.to_thread(
-        find_needs, overview, service.roster, present, ties, made.rows, stopped, rate_hz
+        find_needs, overview, service.roster, present, ties, made.rows, stopped, rate_hz, waited_s
     )
 
 

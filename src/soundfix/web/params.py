@@ -12,7 +12,7 @@ from soundfix.model.kinds import kind_key
 from soundfix.store.queries.areas import Area
 from soundfix.store.queries.types import MAX_PAGE, Box, Query
 from soundfix.web.filters import FeedFilter
-from soundfix.web.sections import LOCALE, wanted_sections
+from soundfix.web.sections import LOCALE, own_sections, wanted_sections
 
 FILTER = {
     "kind": "Only these kinds, separated by commas or repeated.",
@@ -80,6 +80,9 @@ def choices_of(request: web.Request, name: str, choices: tuple[str, ...]) -> fro
 def feed_filter(request: web.Request) -> FeedFilter:
     """Return the filter given by `kind`, `bbox`, `frame` and `section`, and by the token's sections."""
     kinds, (box, frame) = _kinds_of(request, "kind"), area_of(request) or (None, None)
+    if frame and own_sections(request):
+        # Ever smaller boxes would find a position on an untied map, which may be in another section.
+        raise web.HTTPForbidden(text="a token that is limited to sections must give `bbox` in degrees")
     return FeedFilter(kinds, box, frame, wanted_sections(request))
 
 

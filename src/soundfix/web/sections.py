@@ -1,9 +1,11 @@
 """The site's sections, and what a token or a query that is limited to some of them is shown.
 
 Such a token is shown a sound only while that may be in one of its sections. Every route asks this module.
+A sound on an untied map may be in any, so such a token hears of it, but is not given its position.
 """
 
 from collections.abc import Sequence
+from typing import TypeVar
 
 import msgspec
 import shapely
@@ -20,6 +22,9 @@ from soundfix.store.queries.types import Line
 from soundfix.web.calls import SERVICE, TOKEN, Calls
 
 _BARE_FIELDS = "event", "revision", "epoch", "kind", "incident", "published", "cursor"
+
+_PLACE_FIELDS = "x", "y", "z", "z_unsure", "unconfirmed", "ellipse", "source_db", "as_published"
+_Sound = TypeVar("_Sound", bound=Location | Incident)
 
 LOCALE = web.AppKey("locale", Locale)
 calls = Calls()
@@ -60,6 +65,20 @@ async def is_shown(request: web.Request, sound: Location | Incident) -> bool:
     return False
 
 
+def as_shown(own: Sequence[Section], sound: _Sound) -> _Sound:
+    """Return a sound as a token of these sections gets it: with no position, if that is in metres alone."""
+    if not own or sound.x is None or sound.lat is not None:
+        return sound
+    hidden = {name: None for name in _PLACE_FIELDS if hasattr(sound, name)}
+    return msgspec.structs.replace(sound, status="delayed", delayed=True, **hidden)
+
+
+def line_as_shown(request: web.Request, line: Line) -> Line:
+    """Return the same of a line of history."""
+    shown = as_shown(own_sections(request), line.location)
+    return line if shown is line.location else Line.of(line.cursor, shown)
+
+
 async def with_latitudes(service: Service, lines: Sequence[Location]) -> list[Location]:
     """Return lines of the feed, with those that were published in metres alone put on today's map."""
     untied = [Line.of(int(line.cursor), line) for line in lines if line.lat is None and line.x is not None]
@@ -75,6 +94,8 @@ def stand_in(own: tuple[Section, ...], line: Location) -> bytes | None:
 
     The token may have had an earlier revision, so it is told that the event has left its ground.
     """
+    if (shown := as_shown(own, line)) is not line:
+        return msgspec.json.encode(msgspec.structs.replace(shown, reports=None))
     if line.status == "retracted" or is_in_any(own, line):
         return None
     bare = {name: value for name in _BARE_FIELDS if (value := getattr(line, name)) is not None}

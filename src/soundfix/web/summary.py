@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 from collections.abc import Collection
 
+import msgspec
 import numpy as np
 from aiohttp import web
 
@@ -12,7 +13,7 @@ from soundfix.store.queries.types import Query
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
 from soundfix.web.history import BY_VERDICT, is_left_out, marked_incidents, page_size, shown_incidents
-from soundfix.web.sections import LOCALE, wanted_sections
+from soundfix.web.sections import LOCALE, own_sections, wanted_sections
 from soundfix.web.tally import VERDICTS, Summary, Tally
 
 _CELL_M = 500  # a few minutes' walk
@@ -45,7 +46,12 @@ async def get_summary(request: web.Request) -> web.Response:
     count_page = _count_outlines if query.bbox is None else _count_incidents
     while page := await count_page(request, query, verdicts, tally):
         query = dataclasses.replace(query, page=page)
-    return reply(tally.summary())
+    summary = tally.summary()
+    if own_sections(request):
+        # A square of an untied map may be in another section.
+        on_earth = [each for each in summary.hot_spots if not each.frame]
+        summary = msgspec.structs.replace(summary, hot_spots=on_earth)
+    return reply(summary)
 
 
 async def _count_incidents(

@@ -18,6 +18,7 @@ from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_js
 
 _IF_VERSION = {"if_version": "Refuse with 409 if the ties are no longer at this version."}
 _SHOWN = {"limit": "List only so many ties, the newest.", "array": "List only this array's ties."}
+_SAME_ANGLE_DEG = 0.01
 _MAX_NAMES = 20  # A change names so many of the arrays that it touched.
 
 
@@ -117,7 +118,9 @@ async def add_ties(request: web.Request) -> web.Response:
     now_s = round(service.now_s())
 
     def add(stored: list[Tie]) -> list[Tie]:
-        return merged(stored, as_moved(ties, stored, now_s) if moved else ties)
+        result = merged(stored, as_moved(ties, stored, now_s) if moved else ties)
+        _refuse_dropped_signs(stored, result)
+        return result
 
     places = await asyncio.to_thread(set, ((tie.array, tie.lat, tie.lon) for tie in ties))
     await service.ties.share(
@@ -194,6 +197,19 @@ async def _read_ties(request: web.Request) -> tuple[list[Tie], list[str]]:
     ties = await asyncio.to_thread(lambda: [_as_reported(tie, heard) for tie in parse_ties(body)])
     await asyncio.to_thread(refuse_other_epochs, (tie.time for tie in ties), request.app[SERVICE].now_s())
     return ties, await asyncio.to_thread(ignored_columns, body, TIE_COLUMNS)
+
+
+def _refuse_dropped_signs(stored: list[Tie], result: list[Tie]) -> None:
+    """Refuse to correct a tie by one that lacks the minus sign which most of the site's ties have."""
+    replaced = [(old, new) for old, new in zip(stored, result, strict=False) if old is not new]
+    for name in ("lat", "lon"):
+        signs = ((new, getattr(old, name), getattr(new, name)) for old, new in replaced)
+        dropped = [new for new, was, now in signs if was < 0 < now and abs(was + now) < _SAME_ANGLE_DEG]
+        if dropped and 2 * sum(getattr(tie, name) < 0 for tie in stored) > len(stored):
+            raise InputError(
+                f"`{name}` of {dropped[0].array} lacks the minus sign of the tie that it would replace. "
+                "If that tie is the wrong one, remove it first"
+            )
 
 
 def _as_reported(tie: Tie, heard: Container[str]) -> Tie:

@@ -32,6 +32,11 @@ _MOST_SPOTS = 3
 _MOST_ARRAYS = 2000  # only the neediest are looked at, which bounds the work on a large site
 _MAPPING_HZ = 0.1  # At this rate an array has the 45 reports that place it within eight minutes.
 _MAPPING = "The first map is being made from {:,.0f} reports a second. It takes a few minutes."
+_LONGEST_MAPPING_S = 900.0
+_STALLED = (
+    "Reports have come for {:,.0f} minutes, and have made no map. Check that their times have milliseconds, "
+    "and that they are of real sounds. {}"
+)
 
 _ADVICE: dict[Lack, str] = {
     "reports": "No array has reported yet. Switch them on, and check the radio and its token.",
@@ -93,11 +98,12 @@ def find_needs(
     made: Sequence[KnownSound],
     stopped: Mask | np.bool_ = np.False_,
     detections_hz: float = 0.0,
+    waited_s: float = 0.0,
 ) -> Needs:
     """`present` says by array whether it counts, `ties` has its newest, and `made` are the test sounds.
 
     No sound can help an array that has `stopped`, so it lacks only contact.
-    `detections_hz` is the whole site's recent rate.
+    `detections_hz` is the whole site's recent rate, and `waited_s` is how long it has had reports.
     """
     arrays, num_stopped = epoch.padded(len(present)), int((present & stopped).sum())
     num_present, present = int(present.sum()), present & ~stopped
@@ -108,7 +114,10 @@ def find_needs(
     if num_stopped:
         counts = {"contact": num_stopped, **counts}
     waiting_for = [Need(lack, count, _ADVICE[lack].format(f"{count:,}")) for lack, count in counts.items()]
-    if "map" in counts and detections_hz >= _MAPPING_HZ * num_present:
+    is_busy = "map" in counts and detections_hz >= _MAPPING_HZ * num_present
+    if is_busy and waited_s > _LONGEST_MAPPING_S:
+        waiting_for[-1] = Need("map", num_present, _STALLED.format(waited_s / 60, waiting_for[-1].advice))
+    elif is_busy:
         waiting_for[-1] = Need("map", num_present, _MAPPING.format(detections_hz))
         return Needs(epoch.number, waiting_for, [], [need.advice for need in waiting_for])
     weights = np.max([weight * lacking[lack] for lack, weight in _WEIGHTS.items()], axis=0)

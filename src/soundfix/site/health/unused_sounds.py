@@ -1,6 +1,7 @@
-"""Why a test sound cannot be of use, and how many arrays heard it. Neither needs the arrays' clocks."""
+"""Why a test sound cannot be of use, and how many arrays heard it."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -8,7 +9,9 @@ from scipy.spatial import KDTree
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.known_sound import KnownSound
+from soundfix.model.location import Location
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.store.queries.types import MAX_PAGE, Query
 
 _EARSHOT_M = 5000.0  # No horn or shot is heard from farther, even over open ground.
 _HELD_S = 86400.0  # Arrays may have held their first reports for so long, until their gateway was up.
@@ -16,6 +19,8 @@ _SPEED_MPS = 340.0
 _AGREEING_S = 3.0  # The reports of one sound come within this time, once each has had its travel taken off.
 _USUAL_TRAVEL_S = 1.0  # This stands for that of an array with no place.
 _NEAREST = 100
+_ACCURACIES = 3.0  # A phone's fix is seldom out by more than so many times what it states.
+_WIDEST_ELLIPSE_M = 200.0  # A vaguer event may as well be of any other sound.
 LATEST_RECEIPT_S = _EARSHOT_M / _SPEED_MPS + _AGREEING_S
 """A report that comes straight from its array is received within this time of its sound."""
 
@@ -40,6 +45,32 @@ def count_hearers(sound: KnownSound, reports: Table, travel_s: Floats) -> int:
     made_s, arrays = made_s[fits][order], reports["array"][fits][order].tolist()
     stops = np.searchsorted(made_s, made_s + _AGREEING_S, "right").tolist()
     return max((len(set(arrays[start:stop])) for start, stop in enumerate(stops)), default=0)
+
+
+def search_for(sound: KnownSound) -> Query:
+    """Return the query for the events that may be of a test sound."""
+    north_deg = (_reach_m(sound) + _WIDEST_ELLIPSE_M) / METRES_A_DEGREE
+    east_deg = north_deg / math.cos(math.radians(sound.lat))
+    west, east = ((sound.lon + side * east_deg + 180) % 360 - 180 for side in (-1, 1))
+    doubt_s = sound.time_accuracy_s + _AGREEING_S
+    box = west, sound.lat - north_deg, east, sound.lat + north_deg
+    return Query(since_s=sound.time - doubt_s, until_s=sound.time + doubt_s, bbox=box, limit=MAX_PAGE)
+
+
+def count_locators(sound: KnownSound, events: Iterable[Location]) -> int:
+    """Return the most reports by which one of these events was located at the sound's place, or else 0."""
+    counts = [0]
+    for event in events:
+        if event.lat is not None and event.ellipse and event.ellipse.semi_major_m <= _WIDEST_ELLIPSE_M:
+            here, there = _in_space_m(np.array([(sound.lat, sound.lon), (event.lat, event.lon)]))
+            if math.dist(here, there) <= _reach_m(sound) + event.ellipse.semi_major_m:
+                counts.append(event.heard_by or 0)
+    return max(counts)
+
+
+def _reach_m(sound: KnownSound) -> float:
+    """Return how far from its noted place it may have been made."""
+    return _ACCURACIES * sound.accuracy_m
 
 
 def why_unused(sounds: Sequence[KnownSound], arrays_lat_lon: Floats, began_s: float) -> list[str | None]:

@@ -21,6 +21,9 @@ export class Refusal extends Error {
   }
 }
 
+/** Whether a call may succeed if it is sent again. Any other refusal is of what was sent. */
+export const isPassing = ({ status }) => status === undefined || status >= 500 || [401, 408, 429].includes(status);
+
 let clockOffsetS = 0;
 
 /** The time on the service's clock, which a phone's may be far from. */

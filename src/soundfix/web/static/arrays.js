@@ -75,7 +75,9 @@ export class ArrayList {
   async refresh() {
     const name = this.#open;
     if (name === null) return;
-    const { arrays } = await get("arrays", { search: name, limit: MOST_FOUND }, BRIEF);
+    // Thousands of names may contain this one. A page begins after the name that it is given, so it begins just before.
+    const page = name.slice(0, -1) + String.fromCharCode(name.charCodeAt(name.length - 1) - 1) + "\u{10ffff}";
+    const { arrays } = await get("arrays", { search: name, page: page.toWellFormed(), limit: ROWS }, BRIEF);
     if (name === this.#open) this.#line = arrays.find(({ array }) => array === name) ?? null;
   }
 
@@ -95,7 +97,7 @@ export class ArrayList {
       item({
         tone: standingOf(array) === array.state ? array.state : "suspect",
         title: array.array,
-        aside: standingOf(array),
+        aside: standingOf(array) + (array.isLow && standingOf(array) !== "low battery" ? ", low battery" : ""),
         text: (standingOf(array) === "low battery" ? "Change its battery." : whyOf(array, condition)) ?? (hasPlace(array) ? coordinates(array) : ""),
         onClick: () => {
           const latest = arrays.find((each) => each.array === array.array);
@@ -107,8 +109,8 @@ export class ArrayList {
     const title = plural(numUnlisted, "new array");
     if (numUnlisted) rows.push(item({ tone: "calibrating", title, aside: "calibrating", text: WHY.unlinked }));
     const count = found?.total ?? listed.length + numUnlisted;
-    byId("trouble-count").textContent = count ? plural(count, "array") : this.#hasAll || this.#page.focus.isLarge ? "none" : "loading…";
-    byId("more-arrays").hidden = listed.length <= this.#rows;
+    byId("trouble-count").textContent = search && !this.#hasAll && !found ? "searching…" : count ? plural(count, "array") : this.#hasAll || this.#page.focus.isLarge ? "none" : "loading…";
+    byId("more-arrays").hidden = (found ? found.total : listed.length) <= this.#rows || (found && this.#rows >= MOST_FOUND);
     fill(byId("trouble"), rows);
     say(byId("array-name"), this.#line?.array);
     fillFacts(byId("array-facts"), this.#line ? factsOf(this.#line) : {});

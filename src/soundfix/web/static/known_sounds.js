@@ -3,6 +3,7 @@
 import { get, nowS, post } from "./api.js";
 import { byId, coordinates, element, fill, item, moment, say } from "./dom.js";
 import { csvOf, Edits, ownPosition, Removals, withoutLine } from "./fixes.js";
+import { UnsentSounds } from "./unsent_sounds.js";
 
 const MOST_LISTED = 100;
 // The causes change with the map too, and take a large site a moment to work out.
@@ -12,6 +13,8 @@ const FRESH_EVERY_S = 4;
 // The site allows a minute for a sound's time, so until then the time of a failed tap suits the next sound too.
 const TAP_TIME_KEPT_MS = 60000;
 
+const FIELDS = ["lat", "lon", "accuracy", "time"].map((name) => byId(`sound-${name}`));
+
 export class KnownSounds {
   /** The newest first. */
   #sounds = [];
@@ -20,12 +23,17 @@ export class KnownSounds {
   /** Those that this page has removed, the last one last. */
   #removed = [];
   #removals = new Removals();
+  #unsent;
   #edits;
   #page;
 
   /** `page` has render(). */
   constructor(page) {
     [this.#page, this.#edits] = [page, new Edits(page, byId("sound-error"), "test sounds")];
+    this.#unsent = new UnsentSounds({
+      saved: (answer) => (this.#take(answer), page.render()),
+      refused: (sound, error) => this.#putBack(sound, error),
+    });
     byId("sound-form").onsubmit = (event) => {
       event.preventDefault();
       this.#add();
@@ -36,9 +44,11 @@ export class KnownSounds {
       const timeS = nowS();
       target.disabled = true;
       try {
-        for (const [name, value] of Object.entries(await ownPosition())) byId(`sound-${name}`).value = value;
-        showTime(timeS);
-        this.#add();
+        const { lat, lon, accuracy } = await ownPosition();
+        this.#unsent.add({ lat, lon, accuracy_m: accuracy, time: Math.round(timeS) });
+        // The time of a tap that got no position must not pass to a sound that is typed later.
+        if (!byId("sound-lat").value && !byId("sound-lon").value) byId("sound-form").reset();
+        say(byId("sound-error"), "");
       } catch (error) {
         showTime(timeS);
         this.#edits.complain(error.message);
@@ -94,16 +104,21 @@ export class KnownSounds {
     this.#sounds = test_sounds.slice(-MOST_LISTED).reverse();
   }
 
-  /** The form keeps its time until the sound is stored, so one that is sent again is the same sound. */
   #add() {
     if (!byId("sound-time").value) showTime(nowS());
-    const typed = () => ["lat", "lon", "accuracy", "time"].map((name) => byId(`sound-${name}`).value);
-    const [lat, lon, accuracy_m, local] = typed();
-    const [sent, file] = [typed().join(), csvOf({ lat, lon, accuracy_m, time: new Date(local) / 1000 })];
-    this.#edits.queue(async () => {
-      this.#take(await post("test-sounds", file).catch(withoutLine));
-      if (typed().join() === sent) byId("sound-form").reset();
-    });
+    const [lat, lon, accuracy_m, local] = FIELDS.map(({ value }) => value);
+    this.#unsent.add({ lat, lon, accuracy_m, time: new Date(local) / 1000 });
+    byId("sound-form").reset();
+    say(byId("sound-error"), "");
+  }
+
+  /** Return a refused sound to the form to be corrected, if that is on show and empty, and say whether it was. */
+  #putBack({ lat, lon, accuracy_m, time }, error) {
+    if (!byId("sound-form").checkVisibility() || FIELDS.some(({ value }) => value)) return false;
+    [lat, lon, accuracy_m].forEach((value, index) => (FIELDS[index].value = value));
+    showTime(time);
+    this.#edits.complain(`Not saved: ${error.message}`);
+    return true;
   }
 
   #remove(index, text) {

@@ -1,6 +1,6 @@
 // The operator's panel, for admins only: the calibration, arrays in trouble, the nodes and the ties.
 
-import { call, get, nowS } from "./api.js";
+import { call, get, isUnavailable, nowS } from "./api.js";
 import { ArrayList } from "./arrays.js";
 import { TOGETHER, describeChange, groupChanges, hasPlace } from "./changes.js";
 import { coverageOf, isInUse } from "./coverage.js";
@@ -115,7 +115,7 @@ export class Operator {
     say(byId("loading"), isLoading && `Loading the arrays: ${numLoaded} of ${total.toLocaleString()}. You can search meanwhile.`);
     const ageS = nowS() - this.#status.now;
     const isStale = this.failure !== null || ageS > STALE_S;
-    const cause = this.failure?.status === 503 ? "cannot reach a majority of its nodes" : "does not answer";
+    const cause = isUnavailable ? "cannot reach a majority of its nodes" : "does not answer";
     say(byId("stale"), isStale && `The site ${cause}. These figures are ${duration(ageS)} old.`);
     byId("epoch").textContent = `epoch ${this.#status.epoch}`;
     fill(byId("figures"), this.#figures(total));
@@ -139,6 +139,8 @@ export class Operator {
       figure(ellipseM === undefined ? "–" : metres(ellipseM), "median 95% ellipse"),
     ];
     if (inUse.length) figures.splice(1, 0, figure(`${inUse.length}`, "more in use, not confirmed yet"));
+    const { length: numUnheard } = this.#ties.unheard;
+    if (numUnheard) figures.push(figure(`${numUnheard}`, "more have a tie, but have never reported"));
     const compared = calibrated.filter(
       (array) => spaceOf(array) === this.overlay?.space && this.overlay.arrays.has(array.array),
     );

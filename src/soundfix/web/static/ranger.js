@@ -275,7 +275,8 @@ export class Ranger {
   #show(id) {
     if (id === this.selected) return this.#list.release();
     const panel = byId("incidents");
-    if (this.selected === null) this.#listPlace = { id, scrollTop: panel.scrollTop, offsetTop: rowOf(id)?.offsetTop };
+    // A page that was reloaded on an incident has yet to scroll its list to where that was left.
+    if (this.selected === null) this.#listPlace = { id, scrollTop: this.#scrollTopDue || panel.scrollTop, offsetTop: rowOf(id)?.offsetTop };
     [this.selected, this.#awaited] = [id, this.store.incidents.has(id) ? null : id];
     this.#list.release();
     this.marking.select(id);

@@ -3,7 +3,7 @@
 // Each edit names only the ties that it adds or removes, or the change that it undoes, so none can take
 // away what another operator has entered meanwhile.
 
-import { get, nowS, post } from "./api.js";
+import { get, isPassing, nowS, post } from "./api.js";
 import { randomKey } from "./session.js";
 import { byId, coordinates, element, fill, item, moment, plural, say } from "./dom.js";
 import { csvOf, Edits, ownPosition, Removals, withoutLine } from "./fixes.js";
@@ -28,6 +28,8 @@ export class Ties {
   /** The form as it was last sent, until that has been stored. */
   #adding = null;
   #suggested = null;
+  /** The version before a change whose answer was lost, until that change has been found. */
+  #unansweredAfter = null;
   #removals = new Removals();
   #edits;
   #sounds;
@@ -42,8 +44,12 @@ export class Ties {
       this.#add();
     };
     byId("tie-here").onclick = async () => {
+      const typed = () => ["lat", "lon"].map((name) => byId(`tie-${name}`).value).join();
+      const before = typed();
       try {
-        for (const [name, value] of Object.entries(await ownPosition())) byId(`tie-${name}`).value = value;
+        const fix = await ownPosition();
+        // The phone may take half a minute, and what was typed meanwhile is the operator's later word.
+        if (typed() === before) for (const [name, value] of Object.entries(fix)) byId(`tie-${name}`).value = value;
       } catch (error) {
         this.#edits.complain(error.message);
       }
@@ -76,6 +82,19 @@ export class Ties {
     // The answer may arrive after that of a later edit.
     if (this.#set === before) this.#set = set;
     this.#undoable ??= set.to_undo ? [set.to_undo] : [];
+    this.#findUnanswered(set);
+  }
+
+  /** A change may be stored though its answer is lost. Undo must then take back that one, and no earlier one. */
+  #findUnanswered({ to_undo: change }) {
+    if (this.#unansweredAfter === null || !(change?.version > this.#unansweredAfter)) return;
+    if (!(this.#undoable ??= []).some(({ version }) => version >= change.version)) this.#undoable.push(change);
+    this.#unansweredAfter = null;
+  }
+
+  /** The arrays of the listed ties that have never reported. */
+  get unheard() {
+    return this.#set.unheard;
   }
 
   /** `arrays` are the calibration's lines. */
@@ -159,11 +178,16 @@ export class Ties {
   }
 
   async #change(path, body, query = {}, options = {}) {
-    this.#set = await post(path, body, { ...LISTED, ...query }, options);
+    const { version } = this.#set;
+    this.#set = await post(path, body, { ...LISTED, ...query }, options).catch((error) => {
+      if (isPassing(error)) this.#unansweredAfter = version;
+      throw error;
+    });
     // The word that arrays were moved holds for one change, or every later tie would claim another move.
     if (query.moved) byId("tie-moved").checked = false;
     const { change, changed, ignored_columns: ignored = [] } = this.#set;
     if (changed) (this.#undoable ??= []).push(change);
+    this.#findUnanswered(this.#set);
     const done = changed ? `Saved: ${describe(change)}.` : "The ties were already so.";
     say(byId("tie-done"), done + (ignored.length ? ` These columns were ignored: ${ignored.join(", ")}.` : ""));
     if (!ignored.length) return;

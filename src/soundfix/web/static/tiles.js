@@ -1,15 +1,16 @@
 // The base map's tiles. They are fetched with the token and painted on canvases, since an <img> can send no header.
 // Vector tiles are drawn in one plain style, by the layer names of OpenMapTiles, Protomaps and Shortbread.
 
-import { call } from "./api.js";
+import { call, isPassing } from "./api.js";
 import { keepFileForOffline, keptFileForOffline } from "./session.js";
 
 const TILE_PX = 256;
 const TIMEOUT_MS = 8000;
-const [POINT, POLYGON] = [1, 3];
-// From the bottom up. A layer gets the first style that matches its name, and one that matches none is thin lines.
+const RETRY_MS = 5000;
+const [POINT, LINE, POLYGON] = [1, 2, 3];
+// From the bottom up. A layer gets the first style that matches its name, and its lines the first such with a stroke.
 const STYLES = [
-  { name: /^(earth|hillshade|poi|housenumber|address)|_labels?$|_name$/ },
+  { name: /^(earth|hillshade|pois?|housenumbers?|address(es)?)(_|$)|_labels?$|_name$/ },
   { name: /land|park|natural|sites/, fill: "#16281f" },
   { name: /contour/, stroke: "#2f4038", width: 0.6 },
   { name: /water|river|stream|ocean/, fill: "#1b3f5c", stroke: "#3f86bd", width: 1.4 },
@@ -24,12 +25,14 @@ const STYLES = [
 export function tileLayer({ media_type: type, min_zoom: minZoom, max_zoom: maxZoom }) {
   const isPicture = type.startsWith("image/");
   const layer = L.gridLayer({ minZoom: minZoom - 0.5, maxZoom: 24, className: isPicture ? "pictures" : "" });
-  const loaded = new Map();
+  const [loaded, missing] = [new Map(), new Set()];
 
-  async function paint(canvas, { x, y, z }) {
-    // Beyond the file's last zoom, a tile is a part of one of that zoom.
-    const parts = 2 ** Math.max(z - maxZoom, 0);
-    const path = `tiles/${Math.min(z, maxZoom)}-${Math.floor(x / parts)}-${Math.floor(y / parts)}`;
+  async function paint(canvas, { x, y, z }, zoom = Math.min(z, maxZoom)) {
+    // A tile that the file lacks, as it does all beyond its last zoom, is a part of a coarser one.
+    const parts = 2 ** (z - zoom);
+    const path = `tiles/${zoom}-${Math.floor(x / parts)}-${Math.floor(y / parts)}`;
+    if (zoom < minZoom) return;
+    if (missing.has(path)) return paint(canvas, { x, y, z }, zoom - 1);
     if (!loaded.has(path)) {
       const load = fetchTile(path).then(async (file) =>
         !file.size ? null : isPicture ? createImageBitmap(file) : layersOf(new Uint8Array(await file.arrayBuffer())),
@@ -37,16 +40,20 @@ export function tileLayer({ media_type: type, min_zoom: minZoom, max_zoom: maxZo
       loaded.set(path, load.finally(() => loaded.delete(path)));
     }
     const [content, pen] = [await loaded.get(path), canvas.getContext("2d")];
+    if (!content) return missing.add(path) && paint(canvas, { x, y, z }, zoom - 1);
     pen.scale(canvas.width / TILE_PX, canvas.width / TILE_PX);
     pen.translate(-(x % parts) * TILE_PX, -(y % parts) * TILE_PX);
-    if (content && isPicture) pen.drawImage(content, 0, 0, parts * TILE_PX, parts * TILE_PX);
-    else if (content) draw(pen, content, parts * TILE_PX);
+    if (isPicture) pen.drawImage(content, 0, 0, parts * TILE_PX, parts * TILE_PX);
+    else draw(pen, content, parts * TILE_PX);
   }
 
   layer.createTile = (place, done) => {
     const canvas = document.createElement("canvas");
     canvas.width = canvas.height = Math.round(TILE_PX * Math.min(devicePixelRatio, 2));
-    paint(canvas, place).then(() => done(null, canvas), (error) => done(error, canvas));
+    // A tile that failed with no network is tried again for as long as it is on the map.
+    const tryAgain = (error) => isPassing(error) && setTimeout(() => canvas.isConnected && attempt(), RETRY_MS);
+    const attempt = () => paint(canvas, place).then(() => done(null, canvas), tryAgain);
+    attempt();
     return canvas;
   };
   return layer;
@@ -68,12 +75,14 @@ async function fetchTile(path) {
 
 function draw(pen, layers, sizePx) {
   for (const style of STYLES.slice(1)) {
-    for (const layer of layers.filter(({ name }) => styleOf(name) === style)) {
+    for (const layer of layers.filter(({ name }) => [styleOf(name), lineStyleOf(name)].includes(style))) {
+      const isForLines = style !== styleOf(layer.name);
       const scale = sizePx / layer.extent;
       Object.assign(pen, { fillStyle: style.fill ?? style.text, strokeStyle: style.stroke, lineWidth: style.width });
       Object.assign(pen, { lineJoin: "round", font: "11px sans-serif", textAlign: "center" });
       pen.setLineDash(style.dash ?? []);
       for (const { type, name, geometry } of layer.features) {
+        if (isForLines && type !== LINE) continue;
         const { path, x, y } = pathOf(geometry, scale);
         if (type === POINT) style.text && name && pen.fillText(name, x, y);
         else if (type === POLYGON && style.fill) pen.fill(path);
@@ -84,6 +93,8 @@ function draw(pen, layers, sizePx) {
 }
 
 const styleOf = (name) => (/^place/.test(name) ? STYLES.find((each) => each.text) : STYLES.find((each) => each.name.test(name)));
+
+const lineStyleOf = (name) => styleOf(name) !== STYLES[0] && STYLES.find((each) => each.stroke && each.name.test(name));
 
 /** Follow a feature's commands, which move to a point (1), draw to one (2) or close a ring (7). */
 function pathOf(geometry, scale) {

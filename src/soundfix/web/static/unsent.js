@@ -1,15 +1,13 @@
 // Marks that the service has not confirmed. Each is in the browser's storage before it is sent, so it outlives
 // a lost link, the page and a signing out. Each has a key, so sending it again adds nothing.
 
-import { BRIEF, get, nowS, put, sleep } from "./api.js";
+import { BRIEF, get, isPassing, nowS, put, sleep } from "./api.js";
 import { randomKey, session } from "./session.js";
 import { decides, NOTE } from "./verdicts.js";
 
 const PREFIX = "soundfix-mark/";
 const TIMEOUT_MS = 10000;
 const RETRY_MS = 2000;
-// Any other refusal is of the mark itself, and would be the same again.
-const PASSING = (status) => status === undefined || status >= 500 || [401, 408, 429].includes(status);
 
 const nameOf = (mark) => `${mark.time} ${mark.by}`;
 // A mark that release 0.6.0 left waiting has only the id of its signing in.
@@ -124,7 +122,7 @@ export class Sender {
         this.failure = "";
         this.#onSaved(mark);
       } catch (error) {
-        if (PASSING(error.status)) {
+        if (isPassing(error)) {
           this.failure = error.message;
           await sleep(RETRY_MS);
         } else if (error.mark) holdVerdict(unsent, error.mark);
