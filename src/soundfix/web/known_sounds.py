@@ -17,14 +17,16 @@ from soundfix.model.known_sound import KnownSound
 from soundfix.site.health.needs import places_of
 from soundfix.site.health.unused_sounds import (
     LATEST_RECEIPT_S,
+    box_round,
     count_hearers,
     count_locators,
-    search_for,
+    span_of,
     travel_times_s,
     why_unused,
 )
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.fix_sets import without
+from soundfix.store.queries.types import MAX_PAGE, Query
 from soundfix.store.segments.directory import END
 from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
@@ -133,7 +135,9 @@ async def remove_test_sounds(request: web.Request) -> web.Response:
 
 async def _judge(service: Service, sound: KnownSound, places: Floats) -> HeardSound | None:
     """Only an event shows that it was heard. A busy forest sends reports together at any time."""
-    lines = (await service.events(search_for(sound))).items
+    since_s, until_s = span_of(sound)
+    query = Query(since_s=since_s, until_s=until_s, bbox=box_round(sound), limit=MAX_PAGE)
+    lines = (await service.events(query)).items
     if count := count_locators(sound, (line.location for line in lines)):
         return HeardSound(sound, count, f"heard by {count} arrays", located=True)
     return _describe(sound, await service.epochs.read(_hearers, sound, places), service.now_s())

@@ -11,7 +11,6 @@ from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.location import Location
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.store.queries.types import MAX_PAGE, Query
 
 _EARSHOT_M = 5000.0  # No horn or shot is heard from farther, even over open ground.
 _HELD_S = 86400.0  # Arrays may have held their first reports for so long, until their gateway was up.
@@ -47,14 +46,18 @@ def count_hearers(sound: KnownSound, reports: Table, travel_s: Floats) -> int:
     return max((len(set(arrays[start:stop])) for start, stop in enumerate(stops)), default=0)
 
 
-def search_for(sound: KnownSound) -> Query:
-    """Return the query for the events that may be of a test sound."""
+def span_of(sound: KnownSound) -> tuple[float, float]:
+    """Return the times between which an event may be of a test sound."""
+    doubt_s = sound.time_accuracy_s + _AGREEING_S
+    return sound.time - doubt_s, sound.time + doubt_s
+
+
+def box_round(sound: KnownSound) -> tuple[float, float, float, float]:
+    """Return the west, south, east and north of the ground on which an event may be of a test sound."""
     north_deg = (_reach_m(sound) + _WIDEST_ELLIPSE_M) / METRES_A_DEGREE
     east_deg = north_deg / math.cos(math.radians(sound.lat))
     west, east = ((sound.lon + side * east_deg + 180) % 360 - 180 for side in (-1, 1))
-    doubt_s = sound.time_accuracy_s + _AGREEING_S
-    box = west, sound.lat - north_deg, east, sound.lat + north_deg
-    return Query(since_s=sound.time - doubt_s, until_s=sound.time + doubt_s, bbox=box, limit=MAX_PAGE)
+    return west, sound.lat - north_deg, east, sound.lat + north_deg
 
 
 def count_locators(sound: KnownSound, events: Iterable[Location]) -> int:
