@@ -10,6 +10,7 @@ import pytest
 from soundfix.connectors.mqtt_breaks import Breaks, Resent
 from soundfix.connectors.mqtt_link import Link
 from tests.support.connectors.uplinks import chirpstack, frame, packet
+from tests.support.open_bugs import open_bug
 
 FIRST_TRY, RESENT = 0x32, 0x3A
 
@@ -35,3 +36,17 @@ def test_a_queue_was_full_if_only_what_was_sent_in_vain_is_kept(num_resent, num_
         link._read_slice()
     breaks.resumed(True, link.num_kept, Resent.of(link, "chirpstack"))
     assert [cause for *_, cause in breaks.unshared_gaps] == ["overflowed"] * is_loss
+
+
+@open_bug("Only the messages that come before the subscription is granted are counted")
+def test_a_full_queue_is_known_even_if_the_broker_sends_it_twenty_at_a_time():
+    link, breaks = Link(lambda _: None, None), Breaks(None)
+    link.connection_made(Mock())
+    breaks.subscribed("earlier")
+    breaks.ended("earlier", time.monotonic(), is_lasting=True)
+    for number in range(1000):
+        link.data_received(published(FIRST_TRY, time.time() - 2000 + number))
+        link._read_slice()
+        if link.num_kept == 20:
+            breaks.resumed(True, link.num_kept, Resent.of(link, "chirpstack"))
+    assert [cause for *_, cause in breaks.unshared_gaps] == ["overflowed"]

@@ -7,7 +7,8 @@ import pytest
 
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.connectors import node_checks
-from soundfix.web import feed, written_lines
+from soundfix.web import archived_shares, feed, written_lines
+from soundfix.web.filters import FeedFilter
 from soundfix.web.written_lines import Piece, WrittenLines
 from tests.support.web.feed_stream import forget
 from tests.support.web.scripted import Node, cursors, wait_for
@@ -25,6 +26,36 @@ def test_a_crowd_s_lines_are_written_out_once_for_each_role(node, monkeypatch, i
             client = node.follow(f"kind=gunshot&after={lines[first].cursor}&keepalive=0.2", token=token)
             assert client.cursors_until(lines[-1]) == cursors(lines[first + 1 :: 2])
     assert sum(counts) == 2 * 499
+
+
+def shares_of(node, wishes):
+    async def ask():
+        return await asyncio.gather(*(node.app[feed.HUB].archived.next(*wish) for wish in wishes))
+
+    return asyncio.run_coroutine_threadsafe(ask(), node._loop).result()
+
+
+def test_clients_of_one_filter_hold_one_copy_of_the_archive_s_lines(node):
+    lines = node.publish(*(node.line() for _ in range(50)))
+    forget(node, lines[-1])
+    shares = shares_of(node, [(FeedFilter(frozenset({"gunshot"})), int(line.cursor)) for line in lines[:40]])
+    assert [len(share.lines) for share in shares] == list(range(49, 9, -1))
+    assert len({id(share.lines.bodies) for share in shares}) == 1
+
+
+def test_many_wide_filters_get_short_pages_and_miss_nothing(node, monkeypatch):
+    monkeypatch.setattr(archived_shares, "_MOST_COPIED_LINES", 100)
+    lines = node.publish(*(node.line() for _ in range(50)))
+    forget(node, lines[-1])
+    filters = [FeedFilter(box=(0, 0, 1000 + number, 1000), frame="f1") for number in range(20)]
+    shares = shares_of(node, [(wanted, int(lines[0].cursor)) for wanted in filters])
+    assert [len(share.lines) for share in shares] == [5] * 20
+    clients = [
+        node.follow(f"bbox=0,0,{1000 + first},1000&frame=f1&keepalive=0.2&after={lines[first].cursor}")
+        for first in range(20)
+    ]
+    for first, client in enumerate(clients):
+        assert client.cursors_until(lines[-1]) == cursors(lines[first + 1 :])
 
 
 def test_written_lines_have_no_gap_or_repeat_however_they_overlap_or_are_dropped(monkeypatch):

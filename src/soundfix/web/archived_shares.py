@@ -8,6 +8,8 @@ node's process and at low priority. So any number of clients cost one page at a 
 import asyncio
 from typing import TYPE_CHECKING, NamedTuple
 
+import numpy as np
+
 from soundfix.feed.packed.lines import PackedLines
 from soundfix.store.archive.reader import Archive
 from soundfix.store.queries.events import lines_between
@@ -18,6 +20,7 @@ if TYPE_CHECKING:  # The process that reads the archive imports this module, and
     from soundfix.cluster.service import Service
 
 _PAGE_LINES = 16_384  # The archive takes 0.15 s for so many.
+_MOST_COPIED_LINES = 16 * _PAGE_LINES  # A page ends early if its filters' shares would add up to more.
 _MOST_PAGES_WAITED = 8  # A client waits for those who are so little further behind, and they go on together.
 
 
@@ -67,24 +70,38 @@ class ArchivedShares:
         after, last = self._service.feed.archived_span(cursor, _PAGE_LINES)
         stop = max(last, cursor + 1)
         wishes = {answer: wish for answer, wish in self._wishes.items() if cursor <= wish.after < stop}
-        distinct = list(set(wishes.values()))  # A crowd with one filter holds one copy.
+        filters = list({wish.wanted for wish in wishes.values()})
         try:
-            found = await self._service.feed.replay(_shares_between, after, last, distinct)
+            found, end = await self._service.feed.replay(_shares_between, after, last, filters)
         except Exception as error:  # Each client's own task raises it again.
             for answer in (each for each in wishes if not each.done()):
                 answer.set_exception(error)
             return
-        shares = dict(zip(distinct, found, strict=True))
+        shares = dict(zip(filters, found, strict=True))
         for answer, wish in wishes.items():
-            if not answer.done():
-                answer.set_result(Share(shares[wish], last))
+            # One that is beyond the end of a page which was cut short waits for a later page.
+            if not answer.done() and (end == last or wish.after < end):
+                answer.set_result(Share(lines_past(shares[wish.wanted], wish.after), end))
 
 
-def _shares_between(archive: Archive, after: int, last: int, wishes: list[_Wish]) -> list[PackedLines]:
-    """Return for each wish a copy of its lines with after < cursor <= last."""
+def lines_past(lines: PackedLines, cursor: int) -> PackedLines:
+    """Return those that follow a cursor, with no copy."""
+    return lines[int(lines.heads["cursor"].searchsorted(cursor, "right")) :]
+
+
+def _shares_between(
+    archive: Archive, after: int, last: int, filters: list[FeedFilter]
+) -> tuple[list[PackedLines], int]:
+    """Return a copy of each filter's lines with after < cursor <= end, and an end no later than `last`."""
     index, page = FilterIndex(), lines_between(archive, after, last)
-    for wanted in {wish.wanted for wish in wishes}:
+    for wanted in filters:
         index.add(wanted)
     shares = index.shares(page)
-    rows = ([row for row in shares.get(wish.wanted, ()) if after + row >= wish.after] for wish in wishes)
-    return [PackedLines.join([page.lines.take(own)]) for own in rows]
+    copies = np.zeros(len(page), np.int64)
+    for rows in shares.values():
+        copies[rows] += 1
+    count = max(int(copies.cumsum().searchsorted(_MOST_COPIED_LINES, "right")), 1)
+    kept = ([row for row in shares.get(wanted, ()) if row < count] for wanted in filters)
+    return [PackedLines.join([page.lines.take(own)]) for own in kept], after + count if count < len(
+        page
+    ) else last

@@ -12,7 +12,7 @@ from soundfix.cluster.service import Service
 from soundfix.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.model.errors import InputError
 from soundfix.web import params
-from soundfix.web.archived_shares import Share
+from soundfix.web.archived_shares import Share, lines_past
 from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import EVERYTHING, FilterIndex
 from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
@@ -174,7 +174,7 @@ async def _send(lines: PackedLines, last: int, stream: Stream, service: Service,
     _send_written(stream, hub)
     if stream.cursor > last:
         return NO_LINES
-    lines = lines[int(lines.heads["cursor"].searchsorted(stream.cursor, "right")) :]
+    lines = lines_past(lines, stream.cursor)
     if lines and stream.is_full:
         return lines
     # Restating more at once could leave the stream silent for longer than its client waits.
