@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.lag import Lag
 from soundfix.model.calibration import Calibration
 from soundfix.store.schema.records import Beat
@@ -111,3 +112,26 @@ def test_the_first_node_back_from_an_outage_is_not_judged_by_the_others_earlier_
         lag.compare("n1", others, True, now_s)
         assert now_s > 30 or not lag.lags
     assert lag.lags
+
+
+@pytest.mark.parametrize(
+    ("own_s", "others_s", "lags"),
+    [(1.5, 0.01, True), (0.3, 0.01, False), (1.5, 0.6, False), (1.5, 0.0, False)],
+)
+def test_a_node_lags_if_it_alone_is_slow_to_write_its_archive(own_s, others_s, lags):
+    lag, others = Lag(), [Beat(name, 0, 0, [], {}, 0, archive_s=others_s) for name in ("n2", "n3")]
+    lag.archive_s = own_s
+    for now_s in range(10):
+        lag.compare("n1", others, True, now_s)
+    assert lag.lags == lags
+
+
+def test_the_lead_leaves_a_node_whose_archive_is_slow(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.start()
+        cluster.run(3)
+        slow = cluster.leader()
+        own = slow.service._replica.archiver
+        monkeypatch.setattr(Archiver, "write_s", property(lambda each: 1.5 if each is own else 0.01))
+        cluster.until(lambda: cluster.leader() not in (slow, None), limit_s=6)
+        assert [node.name for node in cluster.leader().service.health() if node.lagging] == [slow.name]

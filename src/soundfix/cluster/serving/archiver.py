@@ -10,6 +10,7 @@ import logging
 import math
 import sqlite3
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -46,6 +47,7 @@ _TOO_SLOW = "this node's disk is too slow"
 # largest site's, whose writes may take a second on a full machine.
 _MAX_UNSTORED_BYTES = 48 * 2**20
 _MAX_WAITING_READS = 256
+_WRITES_TIMED = 4
 # A read or write that fails oddly leads to a check of the file, this often at the most.
 _CHECK_EVERY_S = 60.0
 
@@ -115,6 +117,7 @@ class Archiver:
         """At first there are none, since an earlier release's have no rows of their own."""
         self._refusal: str | None = None
         self._writing_since_s = math.inf
+        self._writes_s = deque([0.0], maxlen=_WRITES_TIMED)
         self._num_reading = 0
         self._news_position = 0
         self._unstored_bytes = 0
@@ -128,6 +131,11 @@ class Archiver:
         """Why the archive cannot be relied on, while that is so."""
         stuck = time.monotonic() - self._writing_since_s > _SLOW_DISK_S
         return self._refusal or self.dispute() or (_TOO_SLOW if stuck else None)
+
+    @property
+    def write_s(self) -> float:
+        """How long each of the last few writes has taken, at the least. One stall does not move it."""
+        return min(self._writes_s)
 
     @property
     def _is_large(self) -> bool:
@@ -267,7 +275,8 @@ class Archiver:
                     _logger.error("cannot write the archive, so reports are refused: %s", error)
                 self._refusal = f"cannot write the archive: {error}"
                 await asyncio.sleep(WRITE_EVERY_S)
-        self._metrics.archive.observe(time.monotonic() - self._writing_since_s)
+        self._writes_s.append(took_s := time.monotonic() - self._writing_since_s)
+        self._metrics.archive.observe(took_s)
         self.stored, self._refusal, self._writing_since_s = changes.state, None, math.inf
         self._in_hand, self._written_checkpoints = None, changes.state.checkpoints
         self._ledger.reports.forget(self.stored.least_checked_id)

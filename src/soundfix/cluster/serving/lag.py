@@ -2,7 +2,8 @@
 
 The measure is the round trip of a node's beats: through its event loop, into the log, and back through all
 that the node has yet to apply. A gateway waits as long for an acknowledgement, and a client no longer for a
-line. It is compared with the other nodes', so a slow log moves nobody.
+line. It is compared with the other nodes', so a slow log moves nobody. The time of a write to its archive is
+compared in the same way, since every alert and query waits for one.
 
 Every move costs the node that takes it, and moves that made another node late have brought a whole site down.
 So a node lags only if it is late alone and for seconds, while the others have time to spare. Only one node in
@@ -22,6 +23,8 @@ _LATE_RATIO, _LATE_S = 2.0, 0.1
 # It is too late for a takeover with no stall if it takes this. Over a slow link, a follower's writes take
 # twice as long as those of etcd's leader.
 _TRAILING_RATIO, _TRAILING_S = 2.5, 0.3
+# The same for a write to the archive. On a large site's busy machines those differ widely.
+_SLOW_WRITE_RATIO, _SLOW_WRITE_S = 4.0, 0.4
 _ROUND_TRIPS, _LAST_ROUND_TRIPS = 16, 3
 # A node is strained once it has been late for so long. Its time counts up to three times over, by how late it
 # is, and at most a second at once. Time in which it is prompt counts back at this share.
@@ -48,6 +51,8 @@ class Lag:
         """The upper quartile. One stall does not move it, but two slow writes in a row do."""
         self.pause_s = 0.0
         """How late the event loop runs a timer, on average. All nodes wait so for the one that gathers."""
+        self.archive_s = 0.0
+        """As in `Beat`."""
         self.lags = False
         """Whether gateways, clients and seats should use other nodes."""
         self.trails = False
@@ -94,7 +99,10 @@ class Lag:
         own_s = is_serving * min(self.round_trip_s, max(list(self._round_trips_s)[-_LAST_ROUND_TRIPS:]))
         if _OUTAGE_S < now_s - self._compared_s < math.inf:
             self._back_s = now_s
-        self._count_lateness((now_s > self._back_s + _RETURNING_S) * own_s / late_s, now_s)
+        writes_s = [beat.archive_s for beat in others if beat.archive_s] or [math.inf]
+        slow_write_s = _SLOW_WRITE_S + _SLOW_WRITE_RATIO * statistics.median_high(writes_s)
+        lateness = max(own_s / late_s, is_serving * self.archive_s / slow_write_s)
+        self._count_lateness((now_s > self._back_s + _RETURNING_S) * lateness, now_s)
         takers = [beat for beat in others if beat.clock_s is not None and not beat.lags]
         self._may_shed = _have_room(takers, late_s)
         if self.is_strained(now_s) and (self.lags or self._may_shed):

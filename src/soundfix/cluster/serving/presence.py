@@ -218,6 +218,7 @@ class Presence:
         self.lag.note_round_trip(took_s)
         self.round_trip_s = self._replica.round_trip_s = self.lag.round_trip_s
         self.peers.note_round_trip(max(self.round_trip_s, took_s), now_s := time.monotonic())
+        self.lag.archive_s = self._replica.archiver.write_s
         self.lag.compare(self.name, self.peers.other_beats(now_s), self.ready, now_s)
 
     def _next_beat(self) -> Beat:
@@ -286,6 +287,7 @@ class Presence:
             reports_hz=self.reports_hz(),
             lags=self.lag.lags,
             pause_s=self.lag.pause_s,
+            archive_s=self.lag.archive_s,
         )
 
     def _observe(self, record: Record, outcome: Outcome) -> None:

@@ -136,6 +136,8 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """Whether it is so much slower than the other nodes that they should have its work."""
     pause_s: float = 0.0
     """How late its event loop has lately run timers."""
+    archive_s: float = 0.0
+    """How long each write of its archive has lately taken, or 0 if it does not say."""
 
 
 class _ReportsFields(_Record):
