@@ -24,7 +24,7 @@ from soundfix.detect.detector import BLOCK_S, Detector, DetectorOptions
 from soundfix.site.feed.incidents import ALERT_KINDS
 
 RATE_HZ, _SLOT_S, _SPACING_M, _SHAPE = 8000, 12.0, 290.0, (5, 4)
-_BACKGROUND = NOISE / 3  # 40 dB
+_NOISE_DB = 50.0  # This is the level of `NOISE`.
 _SHOT_S = 1.5
 _CALM_S = 600.0  # The arrays send heartbeats for this long before the first sound.
 
@@ -78,10 +78,11 @@ def sounds(folder, is_final, count, has_thunder, rng):
         yield Sound(kind, f"{row['category']} {row['filename']}", wave, source_m)
 
 
-def _heard(made, foliage_db_per_m, number, place_m, rng):
+def _heard(made, background_db, foliage_db_per_m, number, place_m, rng):
     """Return an array's reports, each with the time at which the detector gave it."""
     microphones_m = place_m + render.TETRAHEDRON_M
-    audio = _BACKGROUND * render.background(microphones_m, RATE_HZ, _SLOT_S * len(made), rng)
+    background = NOISE * 10 ** ((background_db - _NOISE_DB) / 20)
+    audio = background * render.background(microphones_m, RATE_HZ, _SLOT_S * len(made), rng)
     for slot, sound in enumerate(made):
         delay_s, piece = render.arrive(sound.wave, sound.source_m, microphones_m, RATE_HZ, rng)
         way_m = np.linalg.norm(sound.source_m - place_m) * (sound.kind != "thunder")
@@ -96,27 +97,28 @@ def _heard(made, foliage_db_per_m, number, place_m, rng):
     ]
 
 
-def record(made, rng, jobs):
+def record(made, background_db, rng, jobs):
     """Return the true sounds, the arrays' places, and their reports with true times from zero."""
     grid = np.indices(_SHAPE).reshape(2, -1).T
     places_m = np.column_stack(
         [_SPACING_M * grid + rng.normal(0, 20, grid.shape), rng.uniform(3, 8, len(grid))]
     )
     with ProcessPoolExecutor(jobs) as pool:
-        hear = partial(_heard, made, rng.uniform(0, 0.02))
+        hear = partial(_heard, made, background_db, rng.uniform(0, 0.02))
         heard = pool.map(hear, range(len(grid)), places_m, rng.spawn(len(grid)))
         reports = [report for each in heard for report in each]
     truth = [{"kind": each.kind, "name": each.name, "source_m": each.source_m.tolist()} for each in made]
     return {"sounds": truth, "places_m": places_m.tolist(), "reports": reports}
 
 
-def replay(world, out, apart_s, rng):
+def replay(world, out, apart_s, gain_db, rng):
     """Return each sound's lines. The sounds are played `apart_s` apart, to arrays with wrong clocks."""
     names = [f"a{number}" for number in range(len(world["places_m"]))]
     rows = []
     for report in world["reports"]:
         later_s = _CALM_S + report["time"] // _SLOT_S * (apart_s - _SLOT_S)
         rows.append(report | {field: report[field] + later_s for field in ("time", "received")})
+        rows[-1]["level_db"] += gain_db
     rows += [
         {"array": name, "boot": 1, "kind": "heartbeat", "time": time_s, "received": time_s}
         for name in names
@@ -171,6 +173,8 @@ if __name__ == "__main__":
     parser.add_argument("--thunder", action="store_true", help="Play a storm with shots in it.")
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--apart", type=float, default=60.0, help="Seconds between sounds, 12 or more.")
+    parser.add_argument("--background", type=float, default=40.0, help="In dB. A still night has 25.")
+    parser.add_argument("--gain-error", type=float, default=0.0, help="Overstate all levels by so many dB.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4)
     given = parser.parse_args()
@@ -178,9 +182,9 @@ if __name__ == "__main__":
     drawing, replaying = np.random.default_rng(given.seed).spawn(2)
     if not (kept := given.out / "world.json").exists():
         made = list(sounds(given.folder, given.final, given.count, given.thunder, drawing))
-        kept.write_text(json.dumps(record(made, drawing, given.jobs)))
+        kept.write_text(json.dumps(record(made, given.background, drawing, given.jobs)))
     world = json.loads(kept.read_text())
     for kind, counts in sorted(
-        score(world["sounds"], replay(world, given.out, given.apart, replaying)).items()
+        score(world["sounds"], replay(world, given.out, given.apart, given.gain_error, replaying)).items()
     ):
         print(f"{kind}: " + ", ".join(f"{count} {words}" for words, count in counts.items()))

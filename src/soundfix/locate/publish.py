@@ -156,6 +156,9 @@ def _has_changed_kind(memory: Memory, track: Record, event: Record, fading: bool
     was_shot = event["kind"] == GUNSHOT_KIND
     if track["count"] < LEAST_REPORTS or (was_shot and not fading):
         return False
+    # Among a few labels, two or three wrong ones are often the commonest for a moment.
+    if track["kind"] == GUNSHOT_KIND and track["count"] < _FEW and not fading:
+        return False
     kind = kind_of_track(memory, track, was_shot)
     return bool(kind != event["kind"] and (fading or kind == GUNSHOT_KIND))
 
