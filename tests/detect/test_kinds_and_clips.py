@@ -138,3 +138,11 @@ def test_one_failed_microphone_of_two_is_named_and_costs_no_shot(fault):
     heard[:, 1] = {"hiss": rng.normal(0, 0.004, len(heard)), "hum": hum, "silence": 0}[fault]
     assert [report.kind for report in failed.take(heard)] == ["gunshot"] * 4
     assert (healthy.deaf_channels, failed.deaf_channels) == (set(), {1})
+
+
+def test_calling_every_bang_a_gunshot_makes_no_shot_of_a_saw():
+    rng = np.random.default_rng(1)
+    soundfile.write("saw.wav", kinds.rendered(render.saw(kinds.RATE_HZ, 6, rng), rng), kinds.RATE_HZ)
+    reports = map(json.loads, run("saw.wav", "--kind", "gunshot").stdout.splitlines())
+    lasting = {report["kind"] for report in reports if report["duration_s"] >= 1}
+    assert lasting - {"other"} == {"chainsaw"}

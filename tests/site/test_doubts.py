@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
 from tests.support.locate.forest import START_S, drone, hear, numbered
@@ -122,6 +122,15 @@ def test_nor_is_a_sound_with_no_line_whose_levels_fall_away_from_one_spot():
     for levels_db, doubt in ((115 - 20 * np.log10(ranges_m) - 0.01 * ranges_m, None), (70, "thunder")):
         heard["level_db"] = levels_db + np.random.default_rng(3).normal(0, 2, 32)
         assert doubts(played(heard, shots(120.0), until_s=150))[-1] == doubt
+
+
+def test_nor_is_the_ringing_of_a_shot_that_has_no_sharp_line():
+    shot = ringing(hear(GROVE, 100.0, 100.0, 60.0, 49), 0.0)
+    ranges_m = np.linalg.norm(GROVE.placements["position_m"][shot["array"]] - (100, 100, 0), axis=1)
+    shot["kind"], shot["level_db"] = GUNSHOT_KIND, 140 - 20 * np.log10(ranges_m) - 0.01 * ranges_m
+    rings = ringing(shot, 1.0)
+    rings["level_db"] = np.random.default_rng(4).uniform(35, 50, len(rings))
+    assert "thunder" not in doubts(played(shot, rings, shots(120.0), until_s=150))
 
 
 def test_nor_is_one_that_only_a_patch_of_arrays_hears():

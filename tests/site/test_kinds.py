@@ -86,6 +86,14 @@ def test_a_label_that_names_something_else_is_never_overruled():
     assert {line.kind for line in lines_of(reports)[0]} == {"chainsaw"}
 
 
+def test_an_engine_that_its_arrays_report_together_once_a_minute_is_one_lasting_incident():
+    minutes = [bang(105, time_s=60.0 + 62 * minute, count=9) for minute in range(4)]
+    for reports in minutes:
+        reports["duration_s"] = 1800
+    _, standing = lines_of(*minutes, until_s=270)
+    assert [(line.sort, line.incident) for line in standing] == [("lasting", standing[0].incident)] * 4
+
+
 def test_a_volley_s_second_shot_joins_the_first_once_it_proves_a_gunshot():
     lines, standing = lines_of(bang(np.nan, slice(None)), bang(np.nan, slice(11, None), time_s=70.0))
     assert "other" in {line.kind for line in lines}

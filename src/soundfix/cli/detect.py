@@ -24,6 +24,7 @@ from soundfix.formats.microphones import parse_microphones
 from soundfix.formats.times import format_time, parse_time
 from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
+from soundfix.model.kinds import kind_key
 from soundfix.model.report import Report
 
 _LIVE_S = 60.0  # A site learns a new boot's clock only from reports that come promptly.
@@ -45,7 +46,9 @@ _USUAL = DetectorOptions(array="", boot=0, start_s=0.0)
     "--start", help="The time of the first sample. Default: now for a stream, or by the file's date."
 )
 @click.option("--boot", type=click.IntRange(0, 2**63 - 1), help="Default: the start in Unix seconds.")
-@click.option("--kind", help="The label of every sound. Default: gunshot, chainsaw or other, as it sounds.")
+@click.option(
+    "--kind", help="The label of every sound, or if it is gunshot, of every bang. Default: as it sounds."
+)
 @click.option("--lasting-kind", help="Another label for sounds that go on, such as chainsaw.")
 @click.option("--classifier", metavar="MODULE:FUNCTION", help="Your function from audio and rate to a label.")
 @click.option("--keep-clips", type=LocalPath(file_okay=False), help="Keep each sound's audio in this folder.")
@@ -115,13 +118,14 @@ def detect(
     if urls and not token:
         raise click.UsageError("--to needs a device token, in --token or SOUNDFIX_TOKEN")
     microphones_m = _read_geometry(geometry)
+    is_of_bangs = kind_key(kind) == "gunshot"  # No sound that goes on is a shot.
     for label in (kind, lasting_kind):
         _check_names(chosen["array"], "other" if label is None else label)
     own = _load_classifier(classifier) if classifier else None
     options = replace(
         _USUAL,
         kind=own or kind or _USUAL.kind,
-        lasting_kind=own or lasting_kind or kind or _USUAL.lasting_kind,
+        lasting_kind=own or lasting_kind or (None if is_of_bangs else kind) or _USUAL.lasting_kind,
         keep_clip=ClipFolder(keep_clips, clips_mb * 10**6, _warn).keep if keep_clips else None,
         **chosen,
     )

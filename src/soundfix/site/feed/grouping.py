@@ -363,7 +363,10 @@ def _density(spot: Record, known: Record, place: Record) -> float:
     """Return, up to a factor, how likely an incident heard at one place is to give a line at another."""
     silent_s, since_s = silence_s(spot, place["time_s"]), abs(place["time_s"] - known["time_s"])
     is_alike = known["kind"] == place["kind"]
-    gap_s = _SAW_GAP_S if is_alike and place["kind"] == SAW_KIND else _GAP_S
+    # A detector reports a pump only once a minute, when it has run for long.
+    is_fixture = known["is_run"] and place["is_run"] and not (known["is_moving"] or place["is_moving"])
+    may_rest = place["kind"] == SAW_KIND or (is_fixture and place["kind"] != SHOT_KIND)
+    gap_s = _SAW_GAP_S if is_alike and may_rest else _GAP_S
     if place["is_run"] and is_engine(known) and is_alike and place["time_s"] < spot["first"]["time_s"]:
         gap_s = _BACKFILL_LEAD_S
     elif not (is_engine(known) and is_engine(place)):

@@ -14,13 +14,18 @@ from soundfix.site.feed.places import SHOT
 from soundfix.site.feed.plausibility import ranges_to_m
 from soundfix.site.storage.labels import Labels
 
+_ENGINE_S = 60.0  # No bang, and no peal of thunder, has lasted this long.
+
 
 def with_site_kind(proposal: Proposal, old: Location | None, solved: Epoch, labels: Labels) -> Proposal:
-    """Return a proposal with the kind that its line gets, as a revision of `old` if there is one."""
+    """Return a proposal with the kind and sort that its line gets, as a revision of `old` if there is one."""
     fix, commonest = proposal.fix, proposal.kind
     if not fix or proposal.sort != Sort.BANG or not (commonest == OTHER_KIND or proposal.is_joint):
         return proposal
     reports, found = labels.reports(proposal.report_ids), solved.calibration
+    if commonest == OTHER_KIND and 2 * np.count_nonzero(reports["duration_s"] > _ENGINE_S) > len(reports):
+        # Arrays that began to hear an engine together go on to report it together, which passes for a bang.
+        return replace(proposal, sort=Sort.LASTING)
     if proposal.is_joint:
         # The estimator's kind only chose its model of the sound, and leans toward a shot.
         votes = np.bincount(reports["kind"], minlength=commonest + 1)

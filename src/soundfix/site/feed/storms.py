@@ -56,7 +56,17 @@ _LEAST_SAWING = 2  # Hardly ever do so many arrays call thunder a saw.
 # implies. That array is taken to be this far from it. Thunder is too far off for its levels to fall so.
 _FALLING_SHARE, _TO_LOUDEST_M = 0.7, 120.0
 
-_SIGN = np.dtype([("time_s", "f8"), ("step", "i8"), ("array", "i8"), ("is_skyward", "?"), ("level_db", "f4")])
+_HEARD = np.dtype(
+    [
+        ("time_s", "f8"),
+        ("step", "i8"),
+        ("array", "i8"),
+        ("level_db", "f4"),
+        ("is_skyward", "?"),
+        ("is_saw", "?"),
+        ("is_sign", "?"),
+    ]
+)
 
 
 class Located(NamedTuple):
@@ -98,8 +108,8 @@ class Storms:
         self._unread = list[Table]()
         self._signs: dict[int, Table] = {}
         """By step."""
-        self._sawing: dict[int, set[int]] = {}
-        """By step: the arrays that reported a saw."""
+        self._named: dict[int, Table] = {}
+        """By step: the other detections, which are called shots or saws."""
         self._hearers: dict[int, Ints] = {}
         """By step, as far as counted: (2, cells), the arrays with a skyward sign, and with any."""
         self._since_step = self._step = 0.0
@@ -139,16 +149,13 @@ class Storms:
             return []
         unread, self._unread, self._step = self._unread, [], step
         if unread:
-            signs = _signs_of(reports := joined(*unread), epoch)
-            saws = reports.compress(reports["kind"] == CHAINSAW_KIND)
-            steps = _times_s(saws, epoch) // _STEP_S
-            for each in np.unique(steps[steps <= step + 1]).tolist():
-                self._sawing.setdefault(int(each), set()).update(saws["array"][steps == each].tolist())
-            signs = signs.compress((signs["step"] >= self._since_step) & (signs["step"] <= step + 1))
-            for each in np.unique(signs["step"]).tolist():
-                self._signs[each] = joined(
-                    self._signs.get(each, signs[:0]), signs.compress(signs["step"] == each)
-                )
+            heard = _heard_of(joined(*unread), epoch)
+            heard = heard.compress((heard["step"] >= self._since_step) & (heard["step"] <= step + 1))
+            for each in np.unique(heard["step"]).tolist():
+                own = heard.compress(heard["step"] == each)
+                for kept, is_kept in ((self._signs, own["is_sign"]), (self._named, ~own["is_sign"])):
+                    if is_kept.any():
+                        kept[each] = joined(kept.get(each, own[:0]), own.compress(is_kept))
                 self._hearers.pop(each, None)
         self._forget()
         found = self._find(epoch, sounds) if sum(map(len, self._signs.values())) >= _LEAST_HEARERS else []
@@ -186,7 +193,7 @@ class Storms:
 
     def _forget(self) -> None:
         self._signs = {step: signs for step, signs in self._signs.items() if step >= self._since_step}
-        self._sawing = {step: arrays for step, arrays in self._sawing.items() if step >= self._since_step}
+        self._named = {step: named for step, named in self._named.items() if step >= self._since_step}
         self._hearers = {step: counts for step, counts in self._hearers.items() if step in self._signs}
 
     def _count_hearers(self, epoch: Epoch) -> None:
@@ -228,9 +235,14 @@ class Storms:
         left = np.delete(signs, list(chain(*explained)))
         if len(explained) > _MOST_BANGS or len(np.unique(left["array"])) < _least_hearers(len(arrays)):
             return False
-        sawing = set[int]().union(*(self._sawing.get(each, ()) for each in range(step - 1, step + 2)))
-        is_saw = len(sawing.intersection(left["array"].tolist())) >= _LEAST_SAWING
-        return not (is_saw or _is_one_patch(left["array"], arrays, epoch) or _falls_away(left, epoch))
+        tables = (
+            kept[each] for kept in (self._signs, self._named) for each in kept.keys() & {step - 1, step}
+        )
+        heard = joined(*tables)
+        heard = heard.compress(np.isin(heard["array"], arrays))
+        is_saw = len(np.intersect1d(heard["array"][heard["is_saw"]], left["array"])) >= _LEAST_SAWING
+        is_local = _is_one_patch(left["array"], arrays, epoch) or _falls_away(heard, epoch)
+        return not (is_saw or is_local or _falls_away(left, epoch))
 
 
 def located_of(proposals: list[Proposal], solved: Epoch) -> list[Located]:
@@ -261,7 +273,7 @@ def _is_one_patch(hearers: Ints, arrays: Ints, epoch: Epoch) -> bool:
 
 
 def _falls_away(signs: Table, epoch: Epoch) -> bool:
-    """Return whether some signs' levels fall with the distance from the loudest array, as from a point."""
+    """Return whether the levels fall with the distance from the loudest array, as they do from a point."""
     signs = signs.compress(np.isfinite(signs["level_db"]) & np.isin(signs["array"], epoch.placed))
     signs = signs[np.argsort(-signs["level_db"])]
     signs = signs[np.sort(np.unique(signs["array"], return_index=True)[1])]
@@ -305,19 +317,16 @@ def _explained(signs: Table, sounds: Iterable[Located], epoch: Epoch) -> Iterato
             yield rows[fits]
 
 
-def _signs_of(reports: Table, epoch: Epoch) -> Table:
-    """Return a row for each report that may be of thunder."""
-    kinds, is_skyward = reports["kind"], reports["doa"][:, 2] > _SKYWARD_SINE
-    is_sign = (kinds != HEARTBEAT_KIND) & (kinds != CHAINSAW_KIND) & (is_skyward | (kinds != GUNSHOT_KIND))
-    reports, signs = reports.compress(is_sign), np.zeros(np.count_nonzero(is_sign), _SIGN)
-    time_s, signs["level_db"] = _times_s(reports, epoch), reports["level_db"]
-    signs["step"], signs["array"] = time_s // _STEP_S, reports["array"]
-    signs["time_s"], signs["is_skyward"] = time_s, is_skyward[is_sign]
-    return signs
-
-
-def _times_s(reports: Table, epoch: Epoch) -> Floats:
-    return np.asarray(np.fmin(epoch.clock_index.read(reports)[1], reports["received_s"] - reports["age_s"]))
+def _heard_of(reports: Table, epoch: Epoch) -> Table:
+    """Return a row for each detection. It is a sign if it may be of thunder."""
+    reports = reports.compress(reports["kind"] != HEARTBEAT_KIND)
+    kinds, heard = reports["kind"], np.zeros(len(reports), _HEARD)
+    heard["time_s"] = np.fmin(epoch.clock_index.read(reports)[1], reports["received_s"] - reports["age_s"])
+    heard["step"], heard["array"] = heard["time_s"] // _STEP_S, reports["array"]
+    heard["level_db"], heard["is_saw"] = reports["level_db"], kinds == CHAINSAW_KIND
+    heard["is_skyward"] = reports["doa"][:, 2] > _SKYWARD_SINE
+    heard["is_sign"] = ~heard["is_saw"] & (heard["is_skyward"] | (kinds != GUNSHOT_KIND))
+    return heard
 
 
 def _cells_of(epoch: Epoch, num_arrays: int) -> Ints:
