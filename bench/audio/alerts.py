@@ -61,7 +61,7 @@ def sounds(folder, is_final, count, has_thunder, rng):
     for row in rows:
         by_kind[{"chainsaw": "chainsaw", "thunderstorm": "thunder"}.get(row["category"], "other")].append(row)
     clips = folder / "Vietnam-Gunshots/data/clips" / ("testaddedgunshot/gunshot" if is_final else "gunshot")
-    shots = iter(rng.permutation(sorted(clips.glob("*.wav"))))
+    shots = iter(rng.permutation(sorted(clips.iterdir())))
     shares = (
         {"gunshot": 0.3, "thunder": 0.7} if has_thunder else {"gunshot": 0.4, "chainsaw": 0.06, "other": 0.54}
     )
