@@ -7,6 +7,7 @@ from soundfix.model.report import OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
 from tests.support.locate.forest import hear
+from tests.support.open_bugs import open_bug
 from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
 from tests.support.site.stage import GROVE, Stage, heartbeats, held_until
 
@@ -92,6 +93,14 @@ def test_an_engine_that_its_arrays_report_together_once_a_minute_is_one_lasting_
         reports["duration_s"] = 1800
     _, standing = lines_of(*minutes, until_s=270)
     assert [(line.sort, line.incident) for line in standing] == [("lasting", standing[0].incident)] * 4
+
+
+@open_bug("The locator takes the times of lasting reports for onsets")
+def test_nor_is_it_a_shot_a_minute_if_its_arrays_call_it_a_gunshot():
+    minutes = [bang(105, slice(None), time_s=60.0 + 62 * minute, count=9) for minute in range(3)]
+    for reports in minutes:
+        reports["duration_s"] = 1800
+    assert len({line.incident for line in lines_of(*minutes, until_s=210)[1]}) == 1
 
 
 def test_a_volley_s_second_shot_joins_the_first_once_it_proves_a_gunshot():
