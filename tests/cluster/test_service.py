@@ -222,7 +222,7 @@ def test_a_stored_report_cannot_crash_the_core_for_ever(new_cluster, monkeypatch
 
 def test_a_backfill_that_crashes_the_core_is_held_and_its_debts_are_kept(new_cluster, monkeypatch):
     def work_badly(backfill, *_):
-        if backfill.debts and isinstance(backfill._jobs._executor, Inline):
+        if len(backfill.debts) and isinstance(backfill._jobs._executor, Inline):
             raise FloatingPointError("unlucky")
 
     monkeypatch.setattr(Backfill, "work", work_badly)
@@ -232,7 +232,9 @@ def test_a_backfill_that_crashes_the_core_is_held_and_its_debts_are_kept(new_clu
         cluster.call(node, node.service.submit([report()]))
         cluster.run(60)
         assert node.gauge("worker_restarts_total", worker="core") == 6 and cluster.leader()
-        assert node.core._host._site._leader.backfill.debts == {0: (0, 0)}
+        assert node.core._host._site._leader.backfill.debts[["array", "first_id", "last_id"]].tolist() == [
+            (0, 0, 0)
+        ]
 
 
 def test_a_restored_site_keeps_its_feed_and_knows_the_cursors_that_it_lost(new_cluster, tmp_path):

@@ -3,18 +3,37 @@
 import numpy as np
 
 from soundfix.site.backfill.backfill_queue import Debtors
+from soundfix.site.backfill.ranges import (
+    RANGE,
+    STORED_DEBT,
+    as_ranges,
+    in_ranges,
+    merged,
+    pack_ranges,
+    unpack_ranges,
+    within,
+)
 from soundfix.site.backfill.windows import cut_windows
+
+
+def heir_of(array, first_id, last_id):
+    (debtors := Debtors()).inherit(as_ranges(STORED_DEBT, [array], first_id, last_id))
+    return debtors
+
+
+def outstanding(debtors):
+    return debtors.outstanding()[list(RANGE.names)].tolist()
 
 
 def sweeps(usable_from_s, end_s):
     """Arrays owe all that they report until they are usable. Return each sweep's time and size."""
-    debtors, found = Debtors({}), []
+    debtors, found = Debtors(), []
     for now_s in range(end_s):
         debtors.owe(np.flatnonzero(usable_from_s > now_s), now_s, now_s)
         if (spans := debtors.begin_sweep(now_s, usable_from_s <= now_s)) is not None:
             found.append((now_s, int((spans["last_id"] >= 0).sum())))
             debtors.end_sweep(spans)
-    assert debtors.outstanding() == {}
+    assert outstanding(debtors) == []
     return found
 
 
@@ -29,7 +48,7 @@ def test_arrays_that_are_placed_one_by_one_share_their_readings_of_the_past():
 
 def test_the_past_waits_for_new_frames_to_join_but_not_for_ever():
     def first_sweep_s(frames_from_s):
-        debtors, frames = Debtors({}), set()
+        debtors, frames = Debtors(), set()
         debtors.owe(np.arange(4), 0, 99)
         for now_s in range(300):
             frames = frames_from_s.get(now_s, frames)
@@ -45,35 +64,35 @@ def test_the_past_waits_for_new_frames_to_join_but_not_for_ever():
 
 
 def test_a_debt_outlives_a_leader_that_is_sweeping_it():
-    debtors, usable = Debtors({3: (10, 20)}), np.ones(4, bool)
+    debtors, usable = heir_of(3, 10, 20), np.ones(4, bool)
     *waits, spans = (debtors.begin_sweep(now_s, usable) for now_s in range(6))
     assert waits == [None] * 5
     debtors.owe(np.array([3, 7, 3]), np.array([30, 31, 32]), np.array([30, 31, 32]))
-    assert debtors.outstanding() == {3: (10, 32), 7: (31, 31)}
+    assert outstanding(debtors) == [(3, 10, 20), (3, 30, 30), (3, 32, 32), (7, 31, 31)]
     debtors.end_sweep(spans)
-    assert debtors.outstanding() == {3: (30, 32), 7: (31, 31)}
+    assert outstanding(debtors) == [(3, 30, 30), (3, 32, 32), (7, 31, 31)]
 
 
 def test_what_a_sweep_fails_on_stays_outstanding_and_is_tried_ever_more_seldom():
-    debtors, tries_s = Debtors({3: (10, 20)}), []
+    debtors, tries_s = heir_of(3, 10, 20), []
     for now_s in range(3600):
         if (spans := debtors.begin_sweep(now_s, np.ones(4, bool))) is not None:
             tries_s.append(now_s)
-            debtors.put_off(spans, 0, 12, now_s)
+            debtors.put_off(within(spans, 0, 12), now_s)
             debtors.end_sweep(spans)
-    assert debtors.outstanding() == {3: (10, 12)}
+    assert outstanding(debtors) == [(3, 10, 12)]
     assert 5 <= len(tries_s) <= 8
 
 
 def test_an_old_debt_is_swept_although_sweeps_of_new_ones_always_overlap():
-    debtors, running, swept = Debtors({}), [], False
+    debtors, running, swept = Debtors(), [], False
     for now_s in range(1000):
         debtors.owe(np.array([0]), 100 + now_s, 100 + now_s)
         if now_s == 100:
             debtors.owe(np.array([1]), 0, 50)
         if (spans := debtors.begin_sweep(now_s, np.ones(2, bool))) is not None:
             running.append((now_s + 18, spans))
-            swept |= len(spans) > 1 and spans["last_id"][1] == 50
+            swept |= (1, 0, 50) in spans[list(RANGE.names)].tolist()
         while running and running[0][0] <= now_s:
             debtors.end_sweep(running.pop(0)[1])
     assert swept
@@ -81,7 +100,7 @@ def test_an_old_debt_is_swept_although_sweeps_of_new_ones_always_overlap():
 
 def long_sweeps(shares_from_s, long_ids):
     """Return each sweep's time and size, as these shares of 1,000 arrays get their clocks."""
-    usable_from_s, debtors, found = np.full(1000, np.inf), Debtors({}), []
+    usable_from_s, debtors, found = np.full(1000, np.inf), Debtors(), []
     for from_s, share in sorted(shares_from_s.items(), reverse=True):
         usable_from_s[: round(1000 * share)] = from_s
     for now_s in range(400):
@@ -104,3 +123,26 @@ def test_a_thick_stretch_of_owed_reports_is_one_window_and_the_stragglers_before
     ends_s = [(round(times_s[rows][0]), round(times_s[rows][-1])) for rows in cut_windows(times_s)]
     assert ends_s == [(0, 30), (30, 44), (50, 151)]
     assert not list(cut_windows(times_s[:0]))
+
+
+def test_ranges_hold_the_same_reports_when_merged_and_stored_and_a_second_handover_adds_none():
+    rng, debtors = np.random.default_rng(1), Debtors()
+    arrays, firsts = rng.integers(0, 200, 600), rng.integers(0, 10**6, 600)
+    debtors.owe(arrays, firsts, lasts := firsts + rng.integers(0, 10**5, 600))
+    probes = np.zeros(5000, [("array", "i8"), ("id", "i8")])
+    probes["array"], probes["id"] = rng.integers(0, 210, 5000), rng.integers(0, 10**6, 5000)
+    ids = probes["id"][:, None]
+    owed = ((probes["array"][:, None] == arrays) & (firsts <= ids) & (ids <= lasts)).any(axis=1)
+    assert np.array_equal(in_ranges(probes, debtors.outstanding()), owed)
+    stored = []
+    for _ in range(2):
+        stored.append(pack_ranges(debtors.summary(np.zeros(0, RANGE))))
+        (debtors := Debtors()).inherit(unpack_ranges(stored[-1], STORED_DEBT))
+    inherited = in_ranges(probes, debtors.outstanding())
+    assert inherited[owed].all() and inherited.sum() < 1.02 * owed.sum() and stored[0] == stored[1]
+
+
+def test_an_array_with_too_many_ranges_has_its_shortest_gaps_closed():
+    ids = np.append(np.arange(0, 1000, 10), 10**6)
+    found = merged(as_ranges(RANGE, np.zeros(len(ids), int), ids, ids))
+    assert len(found) == 16 and found[-1].tolist() == (0, 10**6, 10**6) and found[-2]["last_id"] == 990

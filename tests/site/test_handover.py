@@ -59,8 +59,7 @@ def assert_nothing_is_left(run, whole):
     checkpoints = run.history.head().checkpoints
     assert sorted(checkpoints) == run.plan.districts
     for each in map(Checkpoint.decode, checkpoints.values()):
-        assert not (each.debts or each.shared_debts or each.doubts or each.suspects or each.former)
-        assert not (each.old_debts or each.old_shared_debts)
+        assert not (each.owed or each.old_owed or each.doubts or each.suspected or each.former)
 
 
 def test_a_backlogs_debts_move_with_their_arrays(world, true, whole):
@@ -96,7 +95,7 @@ def test_suspects_move_with_their_arrays_whether_or_not_a_checkpoint_has_them(wo
     if stored:
         run.follow(tiles(true, 2, 1))
         run.until(20)
-    assert bool(Checkpoint.decode(run.history.head().checkpoints[1]).suspects) == stored
+    assert bool(Checkpoint.decode(run.history.head().checkpoints[1]).suspected) == stored
     shake(run, true)
     assert_nothing_is_left(run, whole)
 
@@ -148,7 +147,7 @@ def test_recent_debts_go_before_old_ones_and_a_takeover_keeps_them_apart(world, 
     assert np.median([line.location.time for line in run.feed]) > world.header.start + 20
     run.follow(tiles(true, 1, 1))
     run.until(run.now_s - world.header.start + 0.1)
-    assert Checkpoint.decode(run.history.head().checkpoints[0]).old_shared_debts
+    assert Checkpoint.decode(run.history.head().checkpoints[0]).old_owed
     shake(run, true)
     assert_nothing_is_left(run, whole)
 

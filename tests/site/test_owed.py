@@ -35,7 +35,7 @@ def test_reports_of_a_boot_without_a_clock_are_located_whenever_it_gets_one(boot
     stage.until(420)
     assert stage.times_s() == [10, 20]
     checkpoint = Checkpoint.decode(stage.history.head().checkpoints[0])
-    assert not checkpoint.debts and not checkpoint.doubts
+    assert not checkpoint.owed and not checkpoint.doubts
 
 
 def test_a_backlog_is_located_although_its_arrays_have_since_rebooted():

@@ -39,7 +39,7 @@ def test_without_the_ledger_s_rule_the_same_parts_break_the_order(monkeypatch):
 
 def test_a_part_may_lose_its_misread_arrays_before_it_has_begun_to_check_their_events():
     misreadings = Misreadings(*[None] * 6)
-    misreadings.suspect(3, 0, 9, 1.0)
+    misreadings.suspect(np.array([3]), 0, 9, 1.0)
     misreadings.work(0.0)
     misreadings.release(np.array([3]))
     assert not misreadings.work(10.0) and misreadings.settled

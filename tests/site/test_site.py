@@ -11,7 +11,7 @@ from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import NO_ROW, Frame
 from soundfix.simulator.truth import true_calibration
 from soundfix.site import leader
-from soundfix.site.backfill import gathering, second_look
+from soundfix.site.backfill import gathering, ranges, second_look
 from soundfix.site.dating.outages import Outages
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage import memory
@@ -242,8 +242,8 @@ def test_a_new_leader_carries_on_a_sweep_from_where_it_had_got(world, monkeypatc
     site.adopt(1, run.calibration)
     while not any(line.location.time > world.header.start + 70 for line in run.feed[-9:] if is_old(line)):
         run.until(run.now_s - world.header.start + STEP_S / 2)
-    debts = leader.Checkpoint.decode(run.history.head().checkpoints[0]).debts
-    assert min(first_id for first_id, _ in debts.values()) >= 1000
+    debts = leader.Checkpoint.decode(run.history.head().checkpoints[0]).owed
+    assert ranges.unpack_ranges(debts, ranges.STORED_DEBT)["first_id"].min() >= 1000
     run.sites.clear()
     run.start()
     run.until(300)

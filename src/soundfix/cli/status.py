@@ -62,6 +62,11 @@ def _print(site: dict[str, Any]) -> None:
         click.echo(f"\nGateways, clients and parts are avoiding {' and '.join(lagging)}, which fell behind.")
     if capacity := site.get("capacity"):
         click.echo("\n" + _capacity(capacity))
+    if backlog := site.get("backlog"):
+        click.echo(
+            f"\nPast reports of {backlog['arrays']:,} of the arrays are still to be located. "
+            f"The oldest have waited for {backlog['age_s']:,.0f} s."
+        )
     click.echo()
     _print_regions(site["regions"])
     if summary := site.get("needs", {}).get("summary"):

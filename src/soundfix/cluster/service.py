@@ -54,7 +54,7 @@ from soundfix.model.arrays import Floats
 from soundfix.model.report import Report
 from soundfix.site.balancing.capacity import Capacity
 from soundfix.site.health.reachability import Verdicts
-from soundfix.site.parts.checkpoint import site_verdicts
+from soundfix.site.parts.checkpoint import Backlog, site_backlog, site_verdicts
 from soundfix.store.archive.reader import Archive
 from soundfix.store.archive.writer import create_archive
 from soundfix.store.feed.stretch import Stretch
@@ -269,6 +269,10 @@ class Service(SendersApi, HistoryApi):
         """Return when each array last reported, and what the leader last made of their silences."""
         heard_s = self._replica.ledger.last_heard["received_s"]
         return heard_s, site_verdicts(self._state.checkpoints, len(heard_s))
+
+    def backlog(self) -> Backlog | None:
+        """Return what the parts' backfills have yet to locate, as of their last checkpoints."""
+        return site_backlog(self._state.checkpoints, self.now_s())
 
     def while_leading(self, task: Callable[[], Awaitable[None]]) -> None:
         """Start the task whenever this node begins to lead, and cancel it when it stops."""

@@ -92,8 +92,8 @@ class Repairs:
         self._all = [
             _Job(inherit=lambda legacy: self.backfill.inherit(legacy.checkpoint)),
             _Job(
-                inherit=lambda legacy: self._misreadings.inherit(legacy.checkpoint.suspects),
-                progress=lambda: {"suspects": self._misreadings.suspects},
+                inherit=lambda legacy: self._misreadings.inherit(legacy.checkpoint.suspected),
+                progress=lambda: {"suspected": self._misreadings.progress},
             ),
             _Job(
                 is_settled=lambda: self.invalidations.settled,

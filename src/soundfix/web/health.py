@@ -14,6 +14,7 @@ from soundfix.districts.overview import Overview
 from soundfix.model.calibration import State
 from soundfix.site.balancing.capacity import Capacity
 from soundfix.site.feed.incidents import ALERT_KINDS
+from soundfix.site.parts.checkpoint import Backlog
 from soundfix.store.ledger.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
 from soundfix.web.siblings import ORIGINS
@@ -48,6 +49,8 @@ class Status(msgspec.Struct):
     urls: list[str]
     """Those of all the nodes, as the settings give them, if there are several."""
     capacity: Capacity
+    backlog: Backlog | None
+    """The past reports that wait to be located, if there are any."""
 
 
 class Nodes(msgspec.Struct):
@@ -117,6 +120,7 @@ async def get_status(request: web.Request) -> web.Response:
         nodes=nodes,
         urls=request.app[ORIGINS],
         capacity=service.capacity(),
+        backlog=service.backlog(),
     )
     return reply(status)
 

@@ -3,8 +3,8 @@
 A report that comes too late, or from an array that has no clock yet, is a debt of its array. A sweep reads
 the debts back, associates each with everything heard around it at the time, and offers the sounds to the
 arbiter. Reading and association run on the executor, and the rest in small steps, so live events never wait
-long. A debt stays in the checkpoint until its sweep ends.
-The older share of a very long sweep is set apart, and gives way to recent debts.
+long. A debt stays in the checkpoint, and shrinks there as the sweep's windows are done.
+The older share of a very long sweep is set apart, and gives way to recent debts, but never altogether.
 
 A report that no sound clock has read is owed again when its clocks change: see `unread_reports.py`. One that
 makes association fail holds back only its own array's part in one window. Whatever cannot be read or
@@ -26,20 +26,23 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined, recast
-from soundfix.site.backfill.backfill_queue import (
-    LAST_ID,
-    MOST_LISTED,
-    SPAN,
-    BackfillQueue,
-    Debtors,
-    as_spans,
-    in_spans,
-    swept_to,
-)
+from soundfix.site.backfill.backfill_queue import DEBT, MOST_LISTED, Debtors, as_debts
 from soundfix.site.backfill.copies import Copies
-from soundfix.site.backfill.gathering import gather_debts
+from soundfix.site.backfill.gathering import Gathered, gather_debts
 from soundfix.site.backfill.misreadings import Misreadings
 from soundfix.site.backfill.passages import newest_first
+from soundfix.site.backfill.ranges import (
+    LAST_ID,
+    STORED_DEBT,
+    in_ranges,
+    merged,
+    next_held_id,
+    pack_ranges,
+    shrink,
+    unfinished,
+    unpack_ranges,
+    within,
+)
 from soundfix.site.backfill.second_look import Looked, look_again, open_parcel
 from soundfix.site.backfill.solutions import new_solutions
 from soundfix.site.backfill.unread_reports import (
@@ -51,15 +54,13 @@ from soundfix.site.backfill.unread_reports import (
     tabulated,
 )
 from soundfix.site.backfill.waiting_stragglers import LATEST_S, WaitingStragglers
-from soundfix.site.backfill.windows import AFTER_S, BEFORE_S, SETTLE_S, WINDOW_S, Window, cut_windows
+from soundfix.site.backfill.windows import AFTER_S, BEFORE_S, LATE_S, SETTLE_S, WINDOW_S, Window, cut_windows
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.jobs import Jobs, Steps
-from soundfix.site.parts.checkpoint import Checkpoint, pack_numbers, unpack_numbers
+from soundfix.site.parts.checkpoint import Checkpoint
 from soundfix.site.storage.labels import Labels
 
-# A neighbour's locator may own the report's sound, and its clock may be some seconds further on.
-_LATE_S = Locator.HORIZON_S - 3.0
 # While late reports are so rare they are stragglers, and any that the live locator has tried are done with.
 _RARE_SHARE = 0.01
 _RARE_LATE_S = Locator.HORIZON_S - 0.5  # the clocks of cores that keep up differ by less than the slack
@@ -71,6 +72,8 @@ _RECENT_REPORTS = 300_000  # A debt is old once its ground has made so many more
 _LONG_REPORTS = 100_000  # A second sweep of a span in which its ground made so many would take seconds.
 _SEARCHED_S = 12.0  # A search for one line's copies reads the events of so long.
 _LEAST_PUT_OFF = 2000  # report ids; a stretch that cannot be read is narrowed down to this
+_LEAST_SAVED = 10_000  # reports; a sweep that has looked at so many stops to take them out of its debts
+_OLD_TURN_S = 10.0  # While recent sweeps wait for their jobs, an old one may begin a job this often.
 
 _Sounds = tuple[Looked, Epoch]
 
@@ -85,7 +88,7 @@ class _Found(NamedTuple):
     """`Misreadings.num_gross` before they were looked for."""
     num_releases: int
     """How often the backfill had released arrays by then."""
-    spans: Table
+    sweep: Table
     """What their sweep still owes."""
 
 
@@ -104,14 +107,15 @@ class Backfill:
         """The live locator has passed over each array's sounds before its `whole_from_s`."""
         self._jobs, self._arbiter, self._labels, self._misreadings = jobs, arbiter, labels, misreadings
         self._copies = copies
-        self._debtors, self._doubts = Debtors({}), UnreadReports(np.zeros(0, DOUBT))
+        self._debtors, self._doubts = Debtors(), UnreadReports(np.zeros(0, DOUBT))
         self._noted: list[Table] = []
         self._read_s: list[Floats] = []
         self._noted_epoch = self._planned_epoch = jobs.epoch
         self._whole_from_s = whole_from_s
         self._sweeps: list[Iterator[bool]] = []
         """Newest first."""
-        self._old_debtors, self._old_sweeps = Debtors({}), list[Iterator[bool]]()
+        self._old_debtors, self._old_sweeps = Debtors(), list[Iterator[bool]]()
+        self._old_turn_s = -np.inf
         self._stragglers, self._straggler_sweeps = WaitingStragglers(), list[Iterator[bool]]()
         self._uncompared, self._compared_s = list[Revision](), -np.inf
         self._now_s, self._num_releases = -np.inf, 0
@@ -123,9 +127,9 @@ class Backfill:
         """Whether old debts must wait, because the machine's time is wanted for calibration."""
 
     @property
-    def debts(self) -> BackfillQueue:
-        """Each array's most recent debt."""
-        return self._old_debtors.outstanding() | self._debtors.outstanding()
+    def debts(self) -> Table:
+        """All that is owed, as `DEBT` rows."""
+        return merged(joined(self._old_debtors.outstanding(), self._debtors.outstanding()))
 
     @property
     def settled(self) -> bool:
@@ -147,28 +151,22 @@ class Backfill:
         """Return a checkpoint with the debts and the doubts."""
         doubts = self._doubts.outstanding()
         # Many unread reports take less room as debts, and a sweep will doubt them again.
-        as_debts = (doubts["cause"] == Cause.UNREAD) & (len(doubts) > MOST_LISTED)
-        debts, shared = self._debtors.summary(
-            joined(doubts.compress(as_debts), recast(self._stragglers.rows, DOUBT))
+        are_debts = (doubts["cause"] == Cause.UNREAD) & (len(doubts) > MOST_LISTED)
+        debts = self._debtors.summary(
+            joined(doubts.compress(are_debts), recast(self._stragglers.rows, DOUBT))
         )
-        old_debts, old_shared = self._old_debtors.summary(doubts[:0])
         return replace(
             checkpoint,
-            debts=debts,
-            shared_debts=[(first, last, pack_numbers(arrays)) for first, last, arrays in shared],
-            old_debts=old_debts,
-            old_shared_debts=[(first, last, pack_numbers(arrays)) for first, last, arrays in old_shared],
-            doubts=as_stored(doubts.compress(~as_debts)),
+            owed=pack_ranges(debts),
+            old_owed=pack_ranges(self._old_debtors.summary(doubts[:0])),
+            doubts=as_stored(doubts.compress(~are_debts)),
         )
 
     def inherit(self, checkpoint: Checkpoint) -> None:
         """Take over a former owner's debts and doubts."""
         self._doubts.add(tabulated(checkpoint.doubts))
-        for debtors, debts, shared in (
-            (self._debtors, checkpoint.debts, checkpoint.shared_debts),
-            (self._old_debtors, checkpoint.old_debts, checkpoint.old_shared_debts),
-        ):
-            debtors.inherit(debts, [(first, last, unpack_numbers(packed)) for first, last, packed in shared])
+        self._debtors.inherit(unpack_ranges(checkpoint.owed, STORED_DEBT))
+        self._old_debtors.inherit(unpack_ranges(checkpoint.old_owed, STORED_DEBT))
 
     def release(self, arrays: Ints) -> None:
         """Leave the work on these arrays to their next owner."""
@@ -226,31 +224,30 @@ class Backfill:
         The part reads this `share` of the site's reports.
         """
         epoch = self._jobs.epoch
+        self._debtors.num_site_arrays = self._old_debtors.num_site_arrays = round(len(epoch.clocked) / share)
         self._take_noted()
         earlier, self._planned_epoch = self._planned_epoch, epoch
         if epoch is not earlier and (sounds := new_solutions(earlier.calibration, epoch.calibration)):
             reports = self._labels.reports(sorted(each for sound in sounds for each in sound.report_ids))
-            rest = self._misreadings.num_gross, self._num_releases, np.zeros(0, SPAN)
+            rest = self._misreadings.num_gross, self._num_releases, np.zeros(0, DEBT)
             self._sweeps.insert(0, self._offer(_Found(sounds, reports, epoch, *rest)))
         lifted, misread_s = self._doubts.lift(epoch, leapt)
         if len(lifted):
             self._debtors.owe(lifted["array"], lifted["first_id"], lifted["last_id"], lifted["since_s"])
-        for row in np.flatnonzero(misread_s):
-            array, first_id, last_id = lifted[row][["array", "first_id", "last_id"]].tolist()
-            self._misreadings.suspect(array, first_id, last_id, float(misread_s[row]))
+        if len(misread := lifted.compress(misread_s > 0)):
+            ends = misread["first_id"], misread["last_id"]
+            self._misreadings.suspect(misread["array"], *ends, misread_s[misread_s > 0])
         self._debtors.note_frames(epoch.frame_names, now_s)
         recent_ids, long_ids = round(_RECENT_REPORTS / share), round(_LONG_REPORTS / share)
         if self.holds_old:
             self._old_debtors.take_unclocked(self._debtors, epoch.clocked, recent_ids)
-        if (spans := self._debtors.begin_sweep(now_s, epoch.clocked, long_ids)) is not None:
-            self._old_debtors.take_older(spans, next_report_id - recent_ids, recent_ids)
-            self._sweeps.insert(0, self._run(self._debtors, spans))
+        terms = now_s, epoch.clocked, long_ids, self._misreadings.gross["array"]
+        if (sweep := self._debtors.begin_sweep(*terms)) is not None:
+            self._old_debtors.take_older(sweep, next_report_id - recent_ids, recent_ids)
+            self._sweeps.insert(0, self._run(self._debtors, sweep))
         self._old_debtors.note_frames(epoch.frame_names, now_s)
-        if (
-            not self._old_sweeps
-            and (spans := self._old_debtors.begin_sweep(now_s, epoch.clocked, long_ids)) is not None
-        ):
-            self._old_sweeps.append(self._run(self._old_debtors, spans))
+        if not self._old_sweeps and (sweep := self._old_debtors.begin_sweep(*terms)) is not None:
+            self._old_sweeps.append(self._run(self._old_debtors, sweep))
         if not self._straggler_sweeps and len(due := self._stragglers.due(now_s, WINDOW_S)):
             self._straggler_sweeps.append(self._sweep_stragglers(due))
         if self._uncompared and (now_s > self._compared_s + WINDOW_S or not len(self._stragglers.rows)):
@@ -259,14 +256,13 @@ class Backfill:
     def work(self, now_s: float) -> None:
         """Take one small step of the newest sweep that is not waiting."""
         self._now_s, self.busy, self._num_settling = now_s, self._misreadings.work(now_s), 0
-        if not self._misreadings.holds_sweeps:
-            self.busy |= (
-                _step(self._sweeps)
-                or _step(self._straggler_sweeps)
-                or (
-                    self._num_settling == len(self._sweeps) and not self.holds_old and _step(self._old_sweeps)
-                )
-            )
+        if _step(self._sweeps) or _step(self._straggler_sweeps):
+            self.busy = True
+        elif not self.holds_old and (self._num_settling == len(self._sweeps) or now_s >= self._old_turn_s):
+            if _step(self._old_sweeps):
+                self.busy = True
+            else:
+                self._old_turn_s = now_s + _OLD_TURN_S
 
     def _compare_together(self, now_s: float) -> None:
         """Do `seek_copies` for the lines that have waited, with one search for those of about one time."""
@@ -286,7 +282,7 @@ class Backfill:
         time_s, self._noted, self._read_s = epoch.clock_index.read(reports)[1], [], []
         # An array that has never had a clock needs no doubts, as its debt is not due until it has one.
         clocked = np.append(epoch.clocked, False).take(reports["array"], mode="clip")
-        late, sounded = read_s - time_s >= _LATE_S, reports["kind"] != HEARTBEAT_KIND
+        late, sounded = read_s - time_s >= LATE_S, reports["kind"] != HEARTBEAT_KIND
         cut_short = time_s < self._whole_from_s(reports["array"]) + _WAY_S
         if (late & sounded).sum() < _RARE_SHARE * sounded.sum():
             late = read_s - time_s >= _RARE_LATE_S
@@ -294,53 +290,62 @@ class Backfill:
                 waits = sounded & late & ~cut_short & (read_s - time_s < LATEST_S)
                 self._stragglers.add(reports.compress(waits), time_s[waits])
                 late &= ~waits
-        self.owe_reports(reports.compress(sounded & (late | cut_short | ~clocked)))
+        owed = sounded & (late | cut_short | ~clocked)
+        came_late = owed & clocked & (reports["received_s"] - time_s >= LATE_S)
+        self._debtors.owe_late(reports.compress(came_late))
+        self.owe_reports(reports.compress(owed & ~came_late))
         self._doubts.add(find_doubts(reports.compress(clocked), epoch))
         if (late & sounded).any():
             self._debtors.expect_more(float(reports["received_s"][late & sounded][-1]))
 
-    def _run(self, debtors: Debtors, spans: Table) -> Steps[None]:
-        first_id, stop_id = int(spans["first_id"].min()), int(spans["last_id"].max()) + 1
-        reach_id = stop_id
-        while first_id <= spans["last_id"].max():
-            if found := (yield from self._jobs.run(gather_debts, spans, first_id, reach_id, self._now_s)):
-                (ids, site_time_s, doubts, first_id, arrays), _ = found
-                self._doubts.add(doubts.compress(spans["last_id"][doubts["array"]] >= 0))
-                yield from self._sweep_group(debtors, spans, ids, arrays, site_time_s)
+    def _run(self, debtors: Debtors, sweep: Table) -> Steps[None]:
+        first_id = 0
+        reach_id = stop_id = int(sweep["last_id"].max()) + 1
+        while (first_id := next_held_id(sweep, first_id)) < stop_id:
+            reach_id = reach_id if first_id < reach_id else stop_id
+            if found := (yield from self._jobs.run(gather_debts, sweep, first_id, reach_id, self._now_s)):
+                group, first_id = found[0], found[0].next_id
+                self._doubts.add(
+                    group.doubts.compress(np.isin(group.doubts["array"], unfinished(sweep)["array"]))
+                )
+                yield from self._sweep_group(debtors, sweep, group)
             elif reach_id - first_id > _LEAST_PUT_OFF:
                 reach_id = (first_id + reach_id) // 2
             else:
-                debtors.put_off(spans, first_id, reach_id - 1, self._now_s)
+                debtors.put_off(within(sweep, first_id, reach_id - 1), self._now_s)
                 first_id = reach_id
-            reach_id = reach_id if first_id < reach_id else stop_id
-            swept_to(spans, first_id)
-        debtors.end_sweep(spans)
+            sweep[:] = within(sweep, first_id, LAST_ID)
+        debtors.end_sweep(sweep)
 
-    def _sweep_group(
-        self, debtors: Debtors, spans: Table, ids: Ints, arrays: Ints, site_time_s: Floats
-    ) -> Steps[None]:
-        runs = list[_Found]()
+    def _sweep_group(self, debtors: Debtors, sweep: Table, group: Gathered) -> Steps[None]:
+        ids, arrays, site_time_s = group.ids, group.arrays, group.site_time_s
+        runs, num_saved = list[_Found](), 0
         for rows in cut_windows(site_time_s):
+            if rows.start - num_saved >= _LEAST_SAVED:
+                yield from self._copies.merge(waiting=True)
+                num_saved, is_left = rows.start, np.arange(len(ids)) >= rows.start
+                is_left |= np.isin(ids, [each for run in runs for each in run.sounds[0].report_ids])
+                shrink(sweep, arrays[is_left], ids[is_left], group.next_id)
             while site_time_s[rows][-1] > self._now_s - SETTLE_S:
                 self._num_settling += 1
                 yield False
             since_s, until_s = site_time_s[rows][0] - BEFORE_S, site_time_s[rows][-1] + AFTER_S
-            missed, near = ids[rows], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
+            near = slice(*np.searchsorted(site_time_s, [since_s, until_s]))
             # At the edge of the margin, a released array's reports could pass for another sound.
-            missed = missed[is_owed := spans["last_id"][arrays[rows]] >= 0]
+            missed = ids[rows][is_owed := np.isin(arrays[rows], unfinished(sweep)["array"])]
             window = Window(missed, ids[near], since_s, until_s, np.unique(arrays[rows][is_owed]))
-            if len(missed) and not (yield from self._sweep_window(window, spans, runs)):
-                debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
+            if len(missed) and not (yield from self._sweep_window(window, sweep, runs)):
+                debtors.put_off(within(sweep, int(missed.min()), int(missed.max())), self._now_s)
         yield from self._copies.merge(waiting=True)
         yield from self._offer_runs(runs)
 
     def _sweep_stragglers(self, due: Table) -> Steps[None]:
         """Nothing says that their clocks were wrong, so no copies are sought."""
         ids, time_s, runs = due["first_id"].copy(), due["time_s"], list[_Found]()
-        spans = as_spans(dict.fromkeys(due["array"].tolist(), (ends := (int(ids.min()), int(ids.max())))))
+        sweep = merged(as_debts(due["array"], ids, ids))
         window = Window(ids, ids, time_s.min() - BEFORE_S, time_s.max() + AFTER_S, np.unique(due["array"]))
-        if not (yield from self._sweep_window(window, spans, runs, seeks_copies=False)):
-            self._debtors.put_off(spans, *ends, self._now_s)
+        if not (yield from self._sweep_window(window, sweep, runs, seeks_copies=False)):
+            self._debtors.put_off(sweep, self._now_s)
         yield from self._offer_runs(runs)
         self._stragglers.remove(due)
 
@@ -358,11 +363,11 @@ class Backfill:
             yield from self._offer(rest[index]._replace(sounds=[event]))
 
     def _sweep_window(
-        self, window: Window, spans: Table, runs: list[_Found], seeks_copies: bool = True
+        self, window: Window, sweep: Table, runs: list[_Found], seeks_copies: bool = True
     ) -> Steps[bool]:
         """Offer a window's bangs, and add its runs' events to `runs`. Return whether all arrays counted."""
         shunned = np.zeros(len(self._jobs.epoch.clocked), bool)
-        before = self._misreadings.num_gross, self._num_releases, spans
+        before = self._misreadings.num_gross, self._num_releases, sweep
         if not (looked := (yield from self._look(window, shunned))):
             return False
         ((parcels, may_have_copies, arrays), epoch), offered_ids, divided = looked, set[int](), list[_Found]()
@@ -395,7 +400,7 @@ class Backfill:
             for _ in self._arbiter.prepare(sound.time_s, np.array([*map(receipts_s.get, sound.report_ids)])):
                 yield True
             self._arbiter.transactor.transact(partial(self._offer_one, sound, found))
-            if self._is_outdated(found):
+            if not self._jobs.keeps(found.epoch):
                 break
             # A contest may need a refit, which reads the archive. In a crowd most sounds have one.
             if self._arbiter.is_divided(sound):
@@ -405,14 +410,30 @@ class Backfill:
     def _offer_one(self, sound: Proposal, found: _Found) -> None:
         owed, has_shrunk = found.reports, found.num_releases != self._num_releases
         if has_shrunk:
-            owed = owed.compress(in_spans(owed, found.spans))
-        if self._is_outdated(found):
+            owed = owed.compress(in_ranges(owed, found.sweep))
+        if not self._jobs.keeps(found.epoch):
             self.owe_reports(owed)
-        elif not has_shrunk or np.isin(sound.report_ids, owed["id"]).any():
+            return
+        is_owed = not has_shrunk or np.isin(sound.report_ids, owed["id"]).any()
+        if is_owed and not self._withholds(sound, found, owed):
             self._arbiter.offer(sound, found.epoch)
 
-    def _is_outdated(self, found: _Found) -> bool:
-        return not self._jobs.keeps(found.epoch) or found.num_gross != self._misreadings.num_gross
+    def _withholds(self, sound: Proposal, found: _Found, owed: Table) -> bool:
+        """Owe a sound's reports again if a grossly wrong clock may have dated it, or an event of theirs."""
+        gross = self._misreadings.gross
+        if found.num_gross == self._misreadings.num_gross and not len(gross):
+            return False
+        reports, owed = (
+            each.compress(np.isin(each["id"], sound.report_ids)) for each in (found.reports, owed)
+        )
+        if in_ranges(reports, gross).any():
+            owed = owed.compress(owed["array"] < UNNUMBERED)
+            self._debtors.put_off(as_debts(owed["array"], owed["id"], owed["id"]), self._now_s)
+        elif self._misreadings.have_turned_gross(reports["array"], found.num_gross):
+            self.owe_reports(owed)
+        else:
+            return False
+        return True
 
     def _look(self, window: Window, shunned: Mask) -> Steps[_Sounds | None]:
         """Find a window's sounds, and add to `shunned` any arrays whose reports make that fail."""

@@ -9,16 +9,17 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
-from soundfix.site.backfill.backfill_queue import in_spans
 from soundfix.site.backfill.past import UNNOTICED_S
 from soundfix.site.backfill.past_calibration import read_past
+from soundfix.site.backfill.ranges import in_ranges, next_held_id, rows_holding, unfinished
 from soundfix.site.backfill.unread_reports import find_doubts
-from soundfix.site.backfill.windows import SETTLE_S
+from soundfix.site.backfill.windows import LATE_S, SETTLE_S
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.jobs import Opener
 
-# A takeover loses the work on a group. With fewer, the margins of a busy part's windows are much of the work.
+# With fewer, the margins of a busy part's windows are much of the work.
 _GROUP_REPORTS = 330_000
+_REFINED_S = 2.0  # A clock that has since moved by more has all its reports owed again.
 
 
 class Gathered(NamedTuple):
@@ -35,21 +36,24 @@ class Gathered(NamedTuple):
 
 
 def gather_debts(
-    opener: Opener, calibration: Calibration, spans: Table, first_id: int, stop_id: int, now_s: float
+    opener: Opener, calibration: Calibration, sweep: Table, first_id: int, stop_id: int, now_s: float
 ) -> Gathered:
     """Return the next group of owed reports."""
     history, epoch, doubts = opener(), Epoch(0, calibration), list[Table]()
     ids, arrays, times_s, head = list[Ints](), list[Ints](), list[Floats](), history.head()
     first_id = max(first_id, min(head.first_report_id, stop_id - 1))
-    debtors = history.of(np.flatnonzero(spans["last_id"] >= 0))
+    debtors = history.of(np.unique(unfinished(sweep)["array"]))
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
         reports, first_id = debtors.scan(first_id, stop_id)
+        first_id = min(next_held_id(sweep, first_id), stop_id)
         reports = reports.compress(reports["kind"] != HEARTBEAT_KIND)
-        reports = reports.compress(in_spans(reports, spans) & ~_old_strays(reports, epoch, now_s))
+        reports = reports.compress(in_ranges(reports, sweep) & ~_old_strays(reports, epoch, now_s))
         time_s = read_past(reports, history, calibration)
         forgotten = np.isfinite(time_s) & (epoch.clock_index.read(reports)[0] == NO_ROW)
         doubts.append(find_doubts(reports.compress(~forgotten), epoch, now_s))
         possible = (time_s >= head.kept_from_s) & (time_s < now_s + Locator.HORIZON_S)
+        only_late = sweep["only_late"][rows_holding(sweep, reports["array"], reports["id"])] > 0
+        possible &= ~only_late | (reports["received_s"] - time_s >= LATE_S - _REFINED_S)
         ids.append(reports["id"][possible])
         arrays.append(reports["array"][possible])
         times_s.append(time_s[possible])

@@ -145,8 +145,7 @@ class Invalidations:
             if lingers and len(arrays):
                 self._aftermaths.append(_Aftermath(self._now_s + _AFTERMATH_S, arrays, stop_id, earlier))
             if misread_s is not None and first_id < stop_id:
-                for array in arrays.tolist():
-                    self._misreadings.suspect(array, first_id, stop_id - 1, misread_s)
+                self._misreadings.suspect(arrays, first_id, stop_id - 1, misread_s)
 
 
 def find_spoiled(

@@ -8,16 +8,16 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.tables import extended, joined
-from soundfix.site.backfill.backfill_queue import SPAN
+from soundfix.site.backfill.ranges import RANGE
 
 LATEST_S = 40.0
 """Hardly any straggler is later than this. One that is becomes an ordinary debt."""
 
-_STRAGGLER = extended(SPAN, ("array", "i8"), ("time_s", "f8"))
+_STRAGGLER = extended(RANGE, ("time_s", "f8"))
 
 
 class WaitingStragglers:
-    """Each row is a `SPAN` of one report, with its array and its site time."""
+    """Each row is a `RANGE` of one report, with its site time."""
 
     def __init__(self) -> None:
         self.rows = np.zeros(0, _STRAGGLER)

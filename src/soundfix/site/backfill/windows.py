@@ -16,6 +16,8 @@ from soundfix.site.feed.refit import read_reports
 
 BEFORE_S, AFTER_S = 6.0, 4.0
 """The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one."""
+LATE_S = Locator.HORIZON_S - 3.0
+"""A later report is owed a look. A neighbour's locator may own its sound, and be some seconds further on."""
 SETTLE_S = Locator.HORIZON_S + 8.0
 """A sweep leaves the last stretch to the live locator, so that the two never work on one sound."""
 WINDOW_S = 30.0

@@ -17,11 +17,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from soundfix.feed.history import LAST_CURSOR
 from soundfix.locate.habits import CRAG_BYTES
-from soundfix.model.arrays import Ints, Mask
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.numbering import UNNUMBERED
-from soundfix.site.backfill.backfill_queue import BackfillQueue
+from soundfix.model.tables import joined
+from soundfix.site.backfill.ranges import STORED_DEBT, SUSPECT, as_ranges, pack_ranges, unpack_ranges
 from soundfix.site.backfill.unread_reports import Doubt
 from soundfix.site.feed.storms import PastPeal
 from soundfix.site.health.lost_sounds import LostSound
@@ -29,7 +31,10 @@ from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.ground import Ground
 
 _Value = TypeVar("_Value")
+_Spans = dict[int, tuple[int, int]]
+"""By array: a first and a last id."""
 _Shared = tuple[int, int, bytes]
+"""The same for many arrays, which follow by `pack_numbers`."""
 
 
 class _Named(Verdicts, frozen=True):
@@ -45,6 +50,10 @@ class _Named(Verdicts, frozen=True):
     """It also names every array whose number in the site is at least this."""
     withdrawals: dict[str, int] = msgspec.field(default_factory=dict)
     """`Withdrawals.progress`."""
+    owed: bytes = b""
+    """The backfill's debts, as `STORED_DEBT` rows by `pack_ranges`."""
+    old_owed: bytes = b""
+    """The same, for what has been set apart as old."""
 
 
 class _Outline(_Named, msgspec.Struct, frozen=True):
@@ -66,15 +75,9 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     """A bit for each local number: whether its writer was locating without that array."""
     done_report_id: int = 0
     """Every earlier report is on the feed, or is of no use, or is among the debts or doubts."""
-    debts: BackfillQueue = {}
-    shared_debts: list[_Shared] = []
-    """The first and last id of each span that many arrays are owed, and those arrays by `pack_numbers`."""
-    old_debts: BackfillQueue = {}
-    old_shared_debts: list[_Shared] = []
-    """The same again, for what has been set apart as old."""
     doubts: list[Doubt] = []
-    suspects: BackfillQueue = {}
-    """`Misreadings.suspects`."""
+    suspected: bytes = b""
+    """`Misreadings.progress`."""
     epoch: int = 0
     """The reports that the epochs up to this one have shown to be spoiled are done with, or are owed."""
     last_change: int = 0
@@ -96,11 +99,34 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     crag_arrays: bytes = b""
     crag_codes: bytes = b""
     """These three are for `Locator.learn`."""
+    debts: _Spans = {}
+    shared_debts: list[_Shared] = []
+    old_debts: _Spans = {}
+    old_shared_debts: list[_Shared] = []
+    suspects: _Spans = {}
+    """Releases up to 0.8.0 stored these five, which `decode` turns into ranges."""
 
     @classmethod
     def decode(cls, stored: bytes | None) -> "Checkpoint":
         """Read one of `Head.checkpoints`."""
-        return msgspec.msgpack.decode(stored, type=cls) if stored else cls()
+        return msgspec.msgpack.decode(stored, type=cls)._with_ranges() if stored else cls()
+
+    def _with_ranges(self) -> "Checkpoint":
+        """How far out an earlier release's suspects were is not known, nor how far they had been read."""
+        suspects = _as_ranges(SUSPECT, self.suspects, [], cursor=LAST_CURSOR, is_gross=True)
+        return replace(
+            self,
+            owed=self.owed or pack_ranges(_as_ranges(STORED_DEBT, self.debts, self.shared_debts)),
+            old_owed=self.old_owed
+            or pack_ranges(_as_ranges(STORED_DEBT, self.old_debts, self.old_shared_debts)),
+            suspected=self.suspected or pack_ranges(suspects),
+            former=[each._with_ranges() for each in self.former],
+            debts={},
+            shared_debts=[],
+            old_debts={},
+            old_shared_debts=[],
+            suspects={},
+        )
 
     def with_habits(self, site_habits: dict[str, bytes], arrays: Ints, crags: Ints) -> "Checkpoint":
         """Return it with what its locator has learned."""
@@ -130,9 +156,10 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             pairs = zip(each_of(list(values)).tolist(), values.values(), strict=True)
             return {array: value for array, value in pairs if array != NO_ROW}
 
-        def shared(debts: list[_Shared]) -> list[_Shared]:
-            new = [(first, last, kept(unpack_numbers(arrays))) for first, last, arrays in debts]
-            return [(first, last, pack_numbers(arrays)) for first, last, arrays in new if len(arrays)]
+        def ranged(packed: bytes, dtype: np.dtype[np.void]) -> bytes:
+            ranges = unpack_ranges(packed, dtype)
+            ranges["array"] = each_of(ranges["array"])
+            return pack_ranges(ranges.compress(ranges["array"] != NO_ROW))
 
         def moved(codes: bytes) -> bytes:
             new = np.zeros(table.max() + 2, np.uint8)
@@ -148,12 +175,10 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             beat_gaps=moved(self.beat_gaps),
             patiences=moved(self.patiences),
             overdue=_as_bits(kept(self.overdue_arrays())),
-            debts=keyed(self.debts),
-            shared_debts=shared(self.shared_debts),
-            old_debts=keyed(self.old_debts),
-            old_shared_debts=shared(self.old_shared_debts),
+            owed=ranged(self.owed, STORED_DEBT),
+            old_owed=ranged(self.old_owed, STORED_DEBT),
             doubts=[replace(doubt, array=array) for doubt, array in doubted if array != NO_ROW],
-            suspects=keyed(self.suspects),
+            suspected=ranged(self.suspected, SUSPECT),
             lost_sounds=[
                 replace(each, arrays=kept(each.arrays).tolist(), unproven=kept(each.unproven).tolist())
                 for each in self.lost_sounds
@@ -247,6 +272,26 @@ def withdrawals_progress(stored: Mapping[int, bytes]) -> list[dict[str, int]]:
     return [_decode_outline(packed).withdrawals for packed in stored.values()] or [{}]
 
 
+class Backlog(msgspec.Struct, frozen=True):
+    """What the backfill could locate now, and has not yet."""
+
+    arrays: int
+    """How many arrays have such reports."""
+    age_s: float
+    """How long the oldest of them has been waiting for its turn."""
+
+
+def site_backlog(stored: Mapping[int, bytes], now_s: float) -> Backlog | None:
+    """Return what all the parts owe, if anything. Reports that wait for a clock do not count."""
+    arrays, since_s = set[int](), now_s
+    for scope in (scope for packed in stored.values() for scope in _scopes(packed)):
+        debts = joined(*(unpack_ranges(packed, STORED_DEBT) for packed in (scope.owed, scope.old_owed)))
+        if len(debts := debts.compress((debts["due_s"] > 0) & (debts["due_s"] <= now_s))):
+            arrays.update(_scope(scope, int(debts["array"].max()) + 1)[0][debts["array"]].tolist())
+            since_s = min(since_s, float(debts["due_s"].min()))
+    return Backlog(len(arrays), round(now_s - since_s)) if arrays else None
+
+
 def pack_numbers(numbers: Ints) -> bytes:
     """Return some arrays' numbers in about a byte each, if they mostly rise."""
     steps = np.diff(numbers, prepend=0).astype("<i4")
@@ -283,6 +328,14 @@ def _names(checkpoint: _Named, arrays: Ints) -> Mask:
     """Return which of some arrays, given by the site's numbers, a checkpoint names."""
     numbers, own = _scope(checkpoint, 8 * len(checkpoint.own))
     return np.asarray(np.isin(arrays, numbers[own], kind="table") | (arrays >= checkpoint.owns_from))
+
+
+def _as_ranges(dtype: np.dtype[np.void], single: _Spans, shared: list[_Shared], **columns: object) -> Table:
+    first_ids, last_ids = np.array(list(single.values()), np.int64).reshape(-1, 2).T
+    return joined(
+        as_ranges(dtype, np.array(list(single), np.int64), first_ids, last_ids, **columns),
+        *(as_ranges(dtype, unpack_numbers(arrays), first, last, **columns) for first, last, arrays in shared),
+    )
 
 
 def _as_bits(arrays: Ints) -> bytes:
