@@ -230,6 +230,17 @@ def test_an_outage_is_still_known_to_the_part_that_gains_its_arrays(world, true)
     assert set(before) <= set(site_verdicts(run.history.head().checkpoints, len(is_down)).unreachable)
 
 
+def test_a_part_that_lies_wholly_in_an_outage_learns_of_it_from_its_neighbours(world, true):
+    x_m = places_m(true)[:, 0]
+    is_down = x_m < np.quantile(x_m, 0.8)
+    is_lost = is_down[world.reports["array"]] & (world.reports["received_s"] > world.header.start + 20)
+    run = begun(world, tiles(true, 3, 1), np.where(is_lost, np.inf, 0.0))
+    assert is_down[run.plan.read(0, len(x_m))].all()
+    run.until(DURATION_S)
+    marked = np.isin(np.arange(len(x_m)), site_verdicts(run.history.head().checkpoints, len(x_m)).unreachable)
+    assert marked[tiles(true, 3, 1) == 0].mean() > 0.9 and marked[~is_down].mean() < 0.05
+
+
 def test_a_part_that_cannot_keep_up_skips_ahead_and_is_marked_and_owes_the_gap(world, true, whole):
     run = begun(world, true.placements["region"][true.arrays["placement"]].clip(max=1).astype(int))
     slow, lags_s = run.leaders[1], []

@@ -4,7 +4,8 @@ An array is unreachable when it has
 1. missed its heartbeats, if it sends any; or
 2. stayed silent through located sounds that it should have heard; or
 3. fallen unusually silent at the same moment as a patch of neighbours that did (2). Nothing is located
-   inside a large outage, so only its rim can be caught out; this carries the verdict inward.
+   inside a large outage, so only its rim can be caught out; this carries the verdict inward, and on from
+   one part to the next.
 It is reachable again with its next report.
 
 An array that sends no heartbeats is *overdue* once it has been silent for far longer than is its habit, or
@@ -162,6 +163,14 @@ class Reachability:
     def believe(self, arrays: Ints, verdicts: Verdicts) -> None:
         """Take another core's verdicts on some arrays. Each stands until a report that it had not heard."""
         self._believed.append((arrays, verdicts))
+
+    def take_witnesses(self, arrays: Ints, judged_id: int) -> None:
+        """Count as caught out some arrays that their own part found unreachable, before this report.
+
+        Only those count whose silence this core has seen begin, since a verdict spreads by that moment.
+        """
+        last_ids = self._rows["last_id"][arrays := arrays[arrays < len(self._rows)]]
+        self._rows["missed_nats"][arrays[(last_ids >= 0) & (last_ids < judged_id)]] = np.inf
 
     def resume(self, arrays: Ints, now_s: float) -> None:
         """Say that these arrays' reports have not been given for a while, which was no silence of theirs."""

@@ -267,6 +267,17 @@ def site_verdicts(stored: Mapping[int, bytes], num_arrays: int) -> Verdicts:
     return Verdicts(np.flatnonzero(unreachable).tolist(), overdue=np.packbits(overdue).tobytes())
 
 
+@lru_cache(maxsize=64)
+def own_unreachable(packed: bytes) -> tuple[Ints, int]:
+    """Return the site's numbers of a stored checkpoint's own unreachable arrays, and its `judged_id`."""
+    outline = _decode_outline(packed)
+    if not len(listed := np.array(outline.unreachable, np.int64)):
+        return listed, outline.judged_id
+    numbers, own = _scope(outline, int(listed.max()) + 1)
+    listed = listed[listed < len(numbers)]
+    return numbers[listed[own[listed]]], outline.judged_id
+
+
 def withdrawals_progress(stored: Mapping[int, bytes]) -> list[dict[str, int]]:
     """Return `Checkpoint.withdrawals` for each part."""
     return [_decode_outline(packed).withdrawals for packed in stored.values()] or [{}]
