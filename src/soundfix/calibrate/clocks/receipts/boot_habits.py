@@ -32,6 +32,7 @@ _HABIT = np.dtype(
         ("num_wakes", "i8"),  # brief boots in a row whose lead the next one kept
         ("restart_array_time_s", "f8"),  # of the last delivery whose lead fell, and its receipt
         ("restart_received_s", "f8"),
+        ("lost_lead_s", "f8"),  # the lead at the fall before that one
         ("num_restarts", "i8"),  # such falls in a row that took the clock back to about the same time
     ],
     align=True,
@@ -92,7 +93,12 @@ def _follow(reports: Table, habits: Table, tolerance_s: float) -> Table:
 
 @kernel
 def _note_restart(habit: Record, report: Record, tolerance_s: float) -> None:
-    """Count a delivery by which the clock has made less than half its way since the last such one."""
+    """Count a delivery by which the clock has made less than half its way since the last such one.
+
+    The pieces of a slow backlog do that too. But a clock that has started again never regains its lead.
+    """
+    if report["array_time_s"] - report["received_s"] > habit["lost_lead_s"]:
+        habit["num_restarts"] = min(habit["num_restarts"], 1)
     shown_s = report["array_time_s"] - habit["restart_array_time_s"]
     passed_s = report["received_s"] - habit["restart_received_s"]
     if abs(shown_s) > _LONGEST_WAKE_S:
@@ -101,4 +107,5 @@ def _note_restart(habit: Record, report: Record, tolerance_s: float) -> None:
         habit["num_restarts"] += 1
     else:
         return
+    habit["lost_lead_s"] = habit["restart_array_time_s"] - habit["restart_received_s"]
     habit["restart_array_time_s"], habit["restart_received_s"] = report["array_time_s"], report["received_s"]
