@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 from zoneinfo import ZoneInfo
 
+import msgspec
 import numpy as np
 import pytest
 from click.testing import CliRunner
@@ -32,6 +33,8 @@ from soundfix.connectors.notices import Notifier
 from soundfix.connectors.problems import Problem, Sign
 from soundfix.connectors.tables import Destination, Table
 from soundfix.model.calibration import CHANGE, Reason, State
+from soundfix.site.backfill.ranges import STORED_DEBT, as_ranges, pack_ranges
+from soundfix.site.parts.checkpoint import Checkpoint
 from tests.support.connectors.alerts import count, site, until_placed  # noqa: F401
 from tests.support.connectors.certificates import issue
 from tests.support.connectors.outbox import DAY_S
@@ -94,6 +97,21 @@ def test_a_crowded_region_is_another_problem_than_a_quiet_one(site):  # noqa: F8
         found = titles(node)
     assert found["crowded"] == "Faint sounds may be missed among so many: 1 region crowded"
     assert found["unconfirmed"] == "Nothing shows that sounds are heard: 1 region unconfirmed (quiet)"
+
+
+def test_status_shows_a_backlog_until_it_is_located_and_an_old_one_is_a_problem(site):  # noqa: F811
+    def owe(arrays, age_s):
+        owed = pack_ranges(as_ranges(STORED_DEBT, arrays, 0, 9, due_s=time.time() - age_s))
+        node.decide(checkpoint=msgspec.msgpack.encode(Checkpoint(owed=owed)))
+        wait_for(lambda: getattr(node.service.backlog(), "arrays", 0) == len(arrays))
+        return status(node)
+
+    with site.node() as node:
+        until_placed(node)
+        young, old, paid = owe([0, 1, 2], 20), owe([0, 1], 610), owe([], 0)
+    assert young.exit_code == 0 and "Past reports of 3 of the arrays are still to be located" in young.output
+    assert old.exit_code == 3 and "Past sounds have waited 10 minutes to be located" in old.output
+    assert paid.exit_code == 0 and "Past" not in paid.output
 
 
 class Clockwork:

@@ -38,6 +38,7 @@ _UNLIMITED_S = _DAY_S  # A limit needs the arrays' names, so a new site has this
 _EXPIRY_NOTICE_S = 14 * _DAY_S  # A token that lives for less than four times this gets a quarter of its life.
 _MOVED_S = _DAY_S  # A move is a problem for this long, since somebody should go and see why.
 _DEVICE_FAULT_S = 3600.0  # A device's fault is a problem for this long after it last showed.
+_BACKLOG_S = 300.0  # An outage's sounds should be located within this.
 _MOST_SECTIONS_NAMED = 4
 _MOST_CHARACTERS = 300
 
@@ -117,6 +118,9 @@ async def find_signs(service: Service, backup_days: float) -> list[Sign]:
     signs += _of_expiries(tokens, service.now_s())
     if service.now_s() > _unlimited_from_s(tokens):
         signs.append(Sign("token", _UNLIMITED_TOKEN))
+    if (backlog := service.backlog()) and backlog.age_s > _BACKLOG_S:
+        words = f"Past sounds have waited {backlog.age_s // 60:,.0f} minutes to be located"
+        signs.append(Sign("backlog", f"{words}: the machines may have too little idle time"))
     since_s = service.now_s() - _DEVICE_FAULT_S
     return signs + [
         Sign("devices") for each in site_device_faults(service) if each.lost and each.last > since_s

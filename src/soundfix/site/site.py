@@ -34,7 +34,7 @@ from soundfix.site.health.own_regions import OwnRegions, keepers, kept_by, overl
 from soundfix.site.health.regions import Regions
 from soundfix.site.jobs import Jobs
 from soundfix.site.leader import OPEN_S, Leader
-from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints, own_unreachable
+from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints, neighbours_unreachable
 from soundfix.site.parts.duty import Duty
 from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.parts.lateness import Lateness
@@ -470,10 +470,8 @@ class Site:
         self._tracks.forget(self._time.now_s)
         self._bursts.advance(self._tracks.reached_s(self._time.now_s), len(self._roster.arrays), epoch)
         if self._leader and not self.ground.is_whole:
-            for part, packed in self._history.head().checkpoints.items():
-                if part != self.ground.part:
-                    arrays, before_id = own_unreachable(packed)
-                    self._monitor.reachability.take_witnesses(self.ground.local(arrays), before_id)
+            for arrays, before_id in neighbours_unreachable(self._history.head().checkpoints, self.ground):
+                self._monitor.reachability.take_witnesses(arrays, before_id)
         yield True
         states, listening = self._monitor.judge(
             self._prepared, self.ground, len(self._roster.arrays), self._absent, self._time.now_s, now_s

@@ -190,9 +190,9 @@ class Node(Author):
         self.on_loop(lambda: found.set_result(read(name, labels)))
         return found.result(DEADLINE_S)
 
-    def decide(self, lines=(), regions=None):
+    def decide(self, lines=(), regions=None, checkpoint=None):
         """Hand lines to the node as its core would."""
-        batch = Batch(self.epoch, time.time(), [Revision(line, []) for line in lines], regions)
+        batch = Batch(self.epoch, time.time(), [Revision(line, []) for line in lines], regions, checkpoint)
         self.on_loop(self._core.outbox.put_nowait, Decided(self._core.term, list(encode_steps(batch)), 0.0))
 
     def publish(self, *lines, regions=None):

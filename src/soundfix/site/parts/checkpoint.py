@@ -30,6 +30,8 @@ from soundfix.site.health.lost_sounds import LostSound
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.ground import Ground
 
+_MOST_PARTS_CACHED = 64
+
 _Value = TypeVar("_Value")
 _Spans = dict[int, tuple[int, int]]
 """By array: a first and a last id."""
@@ -267,15 +269,10 @@ def site_verdicts(stored: Mapping[int, bytes], num_arrays: int) -> Verdicts:
     return Verdicts(np.flatnonzero(unreachable).tolist(), overdue=np.packbits(overdue).tobytes())
 
 
-@lru_cache(maxsize=64)
-def own_unreachable(packed: bytes) -> tuple[Ints, int]:
-    """Return the site's numbers of a stored checkpoint's own unreachable arrays, and its `judged_id`."""
-    outline = _decode_outline(packed)
-    if not len(listed := np.array(outline.unreachable, np.int64)):
-        return listed, outline.judged_id
-    numbers, own = _scope(outline, int(listed.max()) + 1)
-    listed = listed[listed < len(numbers)]
-    return numbers[listed[own[listed]]], outline.judged_id
+def neighbours_unreachable(stored: Mapping[int, bytes], ground: Ground) -> Iterator[tuple[Ints, int]]:
+    """Yield each other part's own unreachable arrays, by a ground's local numbers, and its `judged_id`."""
+    for arrays, judged_id in (_own_unreachable(each) for part, each in stored.items() if part != ground.part):
+        yield ground.local(arrays), judged_id
 
 
 def withdrawals_progress(stored: Mapping[int, bytes]) -> list[dict[str, int]]:
@@ -294,13 +291,10 @@ class Backlog(msgspec.Struct, frozen=True):
 
 def site_backlog(stored: Mapping[int, bytes], now_s: float) -> Backlog | None:
     """Return what all the parts owe, if anything. Reports that wait for a clock do not count."""
-    arrays, since_s = set[int](), now_s
-    for scope in (scope for packed in stored.values() for scope in _scopes(packed)):
-        debts = joined(*(unpack_ranges(packed, STORED_DEBT) for packed in (scope.owed, scope.old_owed)))
-        if len(debts := debts.compress((debts["due_s"] > 0) & (debts["due_s"] <= now_s))):
-            arrays.update(_scope(scope, int(debts["array"].max()) + 1)[0][debts["array"]].tolist())
-            since_s = min(since_s, float(debts["due_s"].min()))
-    return Backlog(len(arrays), round(now_s - since_s)) if arrays else None
+    arrays, due_s = np.concatenate([np.zeros((2, 0), np.int64), *map(_due_debts, stored.values())], axis=1)
+    if not (is_due := due_s <= now_s).any():
+        return None
+    return Backlog(int(np.count_nonzero(np.bincount(arrays[is_due]))), round(now_s - float(due_s.min())))
 
 
 def pack_numbers(numbers: Ints) -> bytes:
@@ -323,9 +317,30 @@ def _packed_ground(ground: Ground) -> bytes:
 _decode_outline = msgspec.msgpack.Decoder(_Outline).decode
 
 
+@lru_cache(maxsize=_MOST_PARTS_CACHED)
+def _own_unreachable(packed: bytes) -> tuple[Ints, int]:
+    outline = _decode_outline(packed)
+    listed = np.array(outline.unreachable, np.int64)
+    numbers, own = _scope(outline, int(listed.max(initial=0)) + 1)
+    listed = listed[listed < len(numbers)]
+    return numbers[listed[own[listed]]], outline.judged_id
+
+
 def _scopes(packed: bytes) -> list[_Named]:
     outline = _decode_outline(packed)
     return [outline, *outline.former]
+
+
+@lru_cache(maxsize=_MOST_PARTS_CACHED)
+def _due_debts(packed: bytes) -> Ints:
+    """Return (2, n): the site's number and `due_s` of each debt with a clock in a stored checkpoint."""
+    found = []
+    for scope in _scopes(packed):
+        debts = joined(*(unpack_ranges(each, STORED_DEBT) for each in (scope.owed, scope.old_owed)))
+        debts = debts.compress(debts["due_s"] > 0)
+        numbers, _ = _scope(scope, int(debts["array"].max(initial=0)) + 1)
+        found.append([numbers.take(debts["array"], mode="clip"), debts["due_s"]])
+    return np.concatenate(found, axis=1)
 
 
 def _scope(checkpoint: _Named, num_arrays: int) -> tuple[Ints, Mask]:
