@@ -32,8 +32,8 @@ _HABIT = np.dtype(
         ("num_wakes", "i8"),  # brief boots in a row whose lead the next one kept
         ("restart_array_time_s", "f8"),  # of the last delivery whose lead fell, and its receipt
         ("restart_received_s", "f8"),
-        ("lost_lead_s", "f8"),  # the lead at the fall before that one
         ("num_restarts", "i8"),  # such falls in a row that took the clock back to about the same time
+        ("lost_lead_s", "f8"),  # the lead at the second of them
     ],
     align=True,
 )
@@ -97,7 +97,8 @@ def _note_restart(habit: Record, report: Record, tolerance_s: float) -> None:
 
     The pieces of a slow backlog do that too. But a clock that has started again never regains its lead.
     """
-    if report["array_time_s"] - report["received_s"] > habit["lost_lead_s"]:
+    lead_s = report["array_time_s"] - report["received_s"]
+    if lead_s > habit["lost_lead_s"] + tolerance_s:
         habit["num_restarts"] = min(habit["num_restarts"], 1)
     shown_s = report["array_time_s"] - habit["restart_array_time_s"]
     passed_s = report["received_s"] - habit["restart_received_s"]
@@ -107,5 +108,6 @@ def _note_restart(habit: Record, report: Record, tolerance_s: float) -> None:
         habit["num_restarts"] += 1
     else:
         return
-    habit["lost_lead_s"] = habit["restart_array_time_s"] - habit["restart_received_s"]
+    if habit["num_restarts"] == 2:
+        habit["lost_lead_s"] = lead_s
     habit["restart_array_time_s"], habit["restart_received_s"] = report["array_time_s"], report["received_s"]
