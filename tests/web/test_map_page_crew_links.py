@@ -123,6 +123,9 @@ def test_an_array_opens_though_over_a_thousand_names_contain_its_own(post, visit
     page.fill("#array-search", "7")
     slow_down(page, 100)
     page.locator("#trouble button", has=page.get_by_text("7", exact=True)).tap()
+    # The row's own line is shown at first. The card must outlast the site's answers.
+    for _ in range(2):
+        page.wait_for_event("requestfinished", lambda request: "/v1/arrays?search=7&" in request.url)
     expect(page.locator("#array-facts")).to_contain_text("Last heard")
     expect(page.locator("#array-name")).to_have_text("7")
 

@@ -174,3 +174,13 @@ def test_a_row_does_not_cut_its_caution_short(post, visit):
     page = visit(post.url, **PHONE)
     expect(rows(page)).to_contain_text(["may be thunder"])
     assert not page.evaluate(f"({IS_CUT_SHORT})(document.querySelector('#list li'), 'may be thunder')")
+
+
+def test_a_shot_that_was_fired_while_the_page_was_closed_raises_the_banner(post, visit):
+    post.publish(post.line(kind="chainsaw"), regions=[region()])
+    page = live(visit(post.url, **PHONE))
+    page.goto("about:blank")
+    post.publish(post.line())
+    slow_down(tab := page.context.new_page(), 100)
+    tab.goto(post.url)
+    expect(tab.locator("#cue-open")).to_have_text(re.compile(r"^Gunshot, \d+ s ago$"))

@@ -149,6 +149,8 @@ def test_a_missing_zoom_is_drawn_from_a_coarser_one_once_the_network_is_back(tmp
         wait_for(lambda: not is_painted(page) and failed)
         page.unroute("**/v1/tiles/*")
         wait_for(lambda: is_painted(page))
+        credit, tools = (page.locator(each).bounding_box() for each in (".credit", "#map-tools"))
+        assert credit["x"] + credit["width"] <= tools["x"]
 
 
 @needs_browser

@@ -8,7 +8,7 @@ import { boundsOf, EARTH, latLonOf, SiteMap, spaceOf } from "./map.js";
 import { Operator } from "./operator.js";
 import { Ranger, SUMMARY } from "./ranger.js";
 import { warningsOf } from "./regions.js";
-import { beginSession, causeOfSignOut, keepForOffline, keepToken, keptForOffline, recall, remember, session, signOut } from "./session.js";
+import { beginSession, causeOfSignOut, keepForOffline, keepToken, keptForOffline, recall, recallCursor, remember, rememberCursor, session, signOut } from "./session.js";
 import { Summary } from "./summary.js";
 import { absorbDoubleTaps } from "./taps.js";
 import { unsentMarks } from "./unsent.js";
@@ -51,6 +51,8 @@ class Page {
 
   /** What this tab last showed, until history has been loaded. */
   #kept = recall("view");
+  /** How far any tab had followed the feed when this one opened. What came later is news here. */
+  #afterAtOpening = recallCursor();
   #keptS = null;
   #marksDue = () => {};
 
@@ -85,6 +87,7 @@ class Page {
 
   #keepView() {
     const shown = this.#feed ? this.#shown() : this.#kept?.shown;
+    if (this.#feed) rememberCursor(this.#feed.after);
     remember("list", this.#ranger.listPlace);
     remember("news", this.#ranger.news.save());
     remember("view", { map: this.#map.save(), tab: byId("operator").hidden ? "incidents" : "operator", shown });
@@ -174,6 +177,7 @@ class Page {
       try {
         await this.#upkeep.watch("positions", this.#catchUp(firstTab));
         await this.#upkeep.watch("incidents", this.#ranger.refresh(), SUMMARY.timeoutMs);
+        if (this.#isLive) rememberCursor(this.#feed.after);
         if (this.#isLive && byId("operator").hidden) keepForOffline("shown", this.#shown());
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
       } catch (error) {
@@ -244,7 +248,7 @@ class Page {
     this.#missedFrom ??= this.#feed && { after: this.#feed.after, heardS: this.#feed.heardS };
     const { cursor, epoch, now } = await api.status();
     const { ground, feedKinds: kind } = this.#ranger;
-    const { after, heardS } = this.#missedFrom ?? this.#kept?.shown ?? { heardS: now - openForS };
+    const { after, heardS } = this.#missedFrom ?? this.#kept?.shown ?? { after: this.#afterAtOpening, heardS: now - openForS };
     const show = await this.#ranger.load({ after, heardS });
     if (load !== this.#loads) return;
     show();

@@ -4,6 +4,7 @@
 const TOKEN_KEY = "soundfix-token";
 const SIGN_IN_KEY = "soundfix-sign-in";
 const CAUSE_KEY = "soundfix-sign-in-cause";
+const CURSOR_KEY = "soundfix-cursor";
 const STORE_PREFIX = "soundfix-kept-";
 const CHECK_TIMEOUT_MS = 4000;
 
@@ -77,6 +78,14 @@ export function remember(name, value) {
 }
 
 export const recall = (name) => JSON.parse(sessionStorage.getItem(`soundfix-${name}`))?.value;
+
+/** Keep the feed's cursor for a tab that is opened later with the same token. */
+export const rememberCursor = (after) => localStorage.setItem(CURSOR_KEY, JSON.stringify({ signIn: session.id, after }));
+
+export function recallCursor() {
+  const { signIn, after } = JSON.parse(localStorage.getItem(CURSOR_KEY)) ?? {};
+  return signIn === session.id ? after : undefined;
+}
 
 /** Keep something for every tab that opens with no network, until the ranger signs out. That needs HTTPS. */
 export async function keepFileForOffline(name, file) {
