@@ -13,7 +13,7 @@ site that upgrades must be safe with no new step.
 | **HPKE for the keys that the site has** | Chosen. |
 
 Every machine already holds the certificate of the site's authority, and its own. So any node can encrypt for the authority's key, which
-stays where `init` was run, and for itself. The operator keeps one folder that is needed anyway to add a node. The keys are P-256 keys
+stays where `init` was run, and for itself. The replicas share their certificates through the log, so that it encrypts for them too. The operator keeps one folder that is needed anyway to add a node. The keys are P-256 keys
 that also sign. That is tolerable because ECDSA and HPKE use them in unrelated ways, and the message has its own label.
 
 Replacing the site's keys after a theft has a useful side: the new keys do not open older backups, so restoring one does not bring a stolen

@@ -4,20 +4,23 @@ import contextlib
 import secrets
 import shutil
 
+import msgspec
 import pytest
 
 from bench.ports import lay_out
 from soundfix.cluster.backup import stored
 from soundfix.cluster.backup.backups import back_up
+from soundfix.cluster.backup.encryption import CERTIFICATE_PREFIX
 from soundfix.cluster.backup.places import Folder
 from soundfix.cluster.files.carried import Carried
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import SETTINGS_FILE
 from soundfix.cluster.files.site_folder import prepare_site
-from soundfix.evidence.keys import EVIDENCE_KEY, secret_in_force
+from soundfix.evidence.keys import EVIDENCE_KEY, replacement_of, secret_in_force
 from soundfix.evidence.seal import public_key
 from soundfix.store.archive.reader import Archive
 from soundfix.store.archive.writer import ArchiveWriter
+from soundfix.store.ledger.settings import VALUE_PREFIX
 from soundfix.store.recovery.archive_files import read_enclosure, read_state
 from soundfix.store.schema.state import Changes, Setting
 from tests.support.cluster.folders import RESTORE_REAL, add_reports, refusal, soundfix
@@ -42,12 +45,16 @@ def site(tmp_path):
     (site / "room.secret").write_text(WEBHOOK_SECRET)
     prepare_site(site)
     add_reports(site / "n1", 7)
-    changes = Changes(read_state(archive := site / "n1" / ARCHIVE_FILE))
-    changes.settings = {EVIDENCE_KEY: Setting(EVIDENCE_KEY, 1, KEY)}
-    with contextlib.closing(ArchiveWriter(archive)) as writer:
-        writer.write(changes)
+    put_setting(site, EVIDENCE_KEY, KEY)
     (tmp_path / "store").mkdir()
     return site
+
+
+def put_setting(site, key, value):
+    changes = Changes(read_state(archive := site / "n1" / ARCHIVE_FILE))
+    changes.settings = {key: Setting(key, 1, value)}
+    with contextlib.closing(ArchiveWriter(archive)) as writer:
+        writer.write(changes)
 
 
 def store(site):
@@ -92,6 +99,37 @@ def test_a_restore_into_the_sites_own_folder_needs_no_option(site):
         KEY,
         WEBHOOK_SECRET,
     )
+
+
+def test_other_files_among_the_keys_are_passed_over(site):
+    place = store(site)
+    shutil.rmtree(site / "n1")
+    (site / "keys" / "bucket.key").write_text("ID:SECRET")
+    (site / "keys" / "n1.key").write_bytes(b"")
+    soundfix(*RESTORE_REAL, place.url, "--dir", site)
+    assert evidence_key(site / "n1" / ARCHIVE_FILE) == KEY
+
+
+def test_a_key_from_before_the_sites_keys_were_replaced_opens_no_later_backup(site, tmp_path):
+    put_setting(site, VALUE_PREFIX + CERTIFICATE_PREFIX + "n1", (site / "keys" / "n1.pem").read_bytes())
+    stolen = (site / "keys").rename(tmp_path / "stolen")
+    prepare_site(site)
+    said = refusal(*RESTORE_REAL, store(site).url, "--dir", tmp_path / "new", "--keys", stolen)
+    assert "opens this backup's secrets" in said
+
+
+@pytest.mark.parametrize("was_replaced", [False, True])
+def test_a_trial_that_is_kept_signs_with_the_real_sites_key_unless_it_replaced_that(
+    site, tmp_path, was_replaced
+):
+    lay_out(trial := tmp_path / "trial", 1)
+    soundfix("restore", "--trial", store(site).url, "--dir", trial)
+    put_setting(trial, EVIDENCE_KEY, own := secrets.token_bytes(32))
+    if was_replaced:
+        put_setting(trial, replacement_of(KEY), msgspec.msgpack.encode(1.0))
+    soundfix("backup", kept := tmp_path / "kept", "--dir", trial)
+    soundfix(*RESTORE_REAL, kept, "--dir", site, "--replace")
+    assert evidence_key(site / "n1" / ARCHIVE_FILE) == (own if was_replaced else KEY)
 
 
 def test_with_no_key_history_is_restored_and_each_lacking_secret_is_named(site, tmp_path):

@@ -404,7 +404,7 @@ def test_a_history_too_long_to_read_back_at_once_is_read_in_turns(park, monkeypa
         park.spoil(piece, b"decayed")
     last = "pieces/8"
     for _ in pieces:
-        last, fault = read_back(park, key, last)
+        last, fault, _ = read_back(park, key, last)
         assert "1 could not be read back" in fault
     assert not read_back(park, key, last).fault
     park.assert_restores_whole()
@@ -413,6 +413,49 @@ def test_a_history_too_long_to_read_back_at_once_is_read_in_turns(park, monkeypa
 def test_a_place_that_does_not_keep_what_it_is_sent_is_named(disk):
     disk.place.put = lambda key, data: disk.spoil(key, data if key.endswith(".backup") else data[:-1])
     assert "is damaged, though it was sent again" in read_back(disk, disk.back_up()).fault
+
+
+def test_a_backup_that_is_shown_to_be_damaged_fails_and_does_not_displace_a_sound_one(disk, monkeypatch):
+    def run_schedule(last_read):
+        sent = []
+        backups = replace(load_settings(disk.site / SETTINGS_FILE).backups, keep=1)
+        task = backups, disk.site, "n1", disk.folder / "upload", [*disk.ids, "f" * 8], last_read
+        stored.store_and_prune(SimpleNamespace(send=sent.append), *task)
+        return sent[0]
+
+    monkeypatch.setattr(stored, "use_spare_time", lambda: None)
+    monkeypatch.setattr(stored, "open_place", lambda *_: disk.place)
+    sound, last_read = disk.back_up(), ""
+    add_reports(disk.site / "n1", 1)
+    disk.place.put = lambda key, data: disk.spoil(key, data if key.endswith(".backup") else data[:-1])
+    for _ in range(2):
+        outcome = run_schedule(last_read)
+        assert (outcome.address, manifests(disk.place)) == (None, [sound]) and "not sound" in outcome.cause
+        last_read = outcome.read_back.last
+        disk.place.read_back_bytes = 1  # The second try must come to the bad piece at once.
+    assert "Restored 3600 reports" in disk.restore()
+    del disk.place.read_back_bytes
+    disk.place.put = disk.spoil
+    assert run_schedule(last_read).address and sound not in manifests(disk.place)
+    disk.assert_restores_whole()
+
+
+def test_any_replicas_own_key_opens_a_backup_though_its_maker_has_no_file_of_that_replica(site, tmp_path):
+    lay_out(site.folder, 3)
+    (store := tmp_path / "disk").mkdir()
+    place = schedule(site.folder, to=store, every_hours=1 / 3600, keep=99)
+    site.up()
+    site.call(site.nodes[0], "/v1/evidence-key", "admin")
+    (kept := tmp_path / "kept").mkdir()
+    for name in ("n1", "n2", "n3"):  # The nodes have read these. Only the log can now tell of them.
+        (site.folder / "keys" / f"{name}.pem").unlink()
+
+    def opens_with(name):
+        shutil.rmtree(new := tmp_path / "new", ignore_errors=True)
+        shutil.copy(site.folder / "keys" / f"{name}.key", kept / "own.key")
+        return not invoke("restore", "--trial", place.url, "--dir", new, "--keys", kept).exit_code
+
+    eventually(lambda: all(map(opens_with, ("n1", "n2", "n3"))))
 
 
 def forbid(monkeypatch, folder):

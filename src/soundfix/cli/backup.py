@@ -49,10 +49,13 @@ def backup(
             key = store_backup(
                 bucket, site_dir, name, staged := Path(scratch, "backup"), secrets.token_hex(4)
             )
-            click.echo(f"Wrote {bucket.url}/{key}: {count_reports(staged)} reports.")
             # No earlier check is on record, so this one begins anywhere.
-            if fault := read_back(bucket, key, site_dir, name, staged, f"pieces/{secrets.token_hex()}").fault:
-                click.echo(f"{fault}.", err=True)
+            checked = read_back(bucket, key, site_dir, name, staged, f"pieces/{secrets.token_hex()}")
+            if checked.is_withdrawn:
+                raise InputError(checked.fault)
+            click.echo(f"Wrote {bucket.url}/{key}: {count_reports(staged)} reports.")
+            if checked.fault:
+                click.echo(f"{checked.fault}.", err=True)
         return
     held = held_by(since, file) if since else {}
     state, lost = back_up(site_dir, name, file, incomplete, held)

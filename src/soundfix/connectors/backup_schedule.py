@@ -14,9 +14,11 @@ import msgspec
 from msgspec.structs import replace
 from prometheus_client import Gauge
 
+from soundfix.cluster.backup.encryption import CERTIFICATE_PREFIX
 from soundfix.cluster.backup.stored import Outcome, store_and_prune
 from soundfix.cluster.children import lower_priority
 from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import TRIAL_KEY
 from soundfix.cluster.files.settings import BackupSettings, NodeSettings, Settings
 from soundfix.cluster.helpers import Helper
@@ -94,6 +96,10 @@ class BackupSchedule:
         if not (backups := settings.backups):
             service.while_leading(self._forget)
             return
+        is_reader = node.replica and not settings.embedded
+        self._certificate = (
+            identity_of(settings.keys, node.name).certificate.read_bytes() if is_reader else b""
+        )
 
         def gauge(name: str, meaning: str) -> Gauge:
             return Gauge(f"soundfix_backup_{name}", meaning, registry=service.registry)
@@ -123,10 +129,17 @@ class BackupSchedule:
             if service.ready and not progress.begun_s and self._folder.exists():
                 await asyncio.to_thread(shutil.rmtree, self._folder, ignore_errors=True)
             with contextlib.suppress(Unavailable):
+                await self._share_certificate()
                 if service.ready and self._turn(progress) == service.name:
                     has_new_settings = progress != progress_of(service)
                     if has_new_settings or progress.is_due(service.now_s()):
                         await self._try(backups)
+
+    async def _share_certificate(self) -> None:
+        """Whichever node makes a backup then encrypts its secrets for this replica too."""
+        service, name = self._service, CERTIFICATE_PREFIX + self._service.name
+        if self._certificate and service.ready and service.known_values(name).get(name) != self._certificate:
+            await service.share_value(name, self._certificate)
 
     async def _forget(self) -> None:
         if progress_of(self._service):

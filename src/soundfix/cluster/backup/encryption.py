@@ -2,17 +2,20 @@
 
 The secrets are the evidence key, the tools' and brokers' settings with the files that they name, the HTTPS
 files and the monitor's address. They are encrypted, by HPKE, for the keys that the site already has: its
-authority's, whose certificate every machine holds, and those of the nodes. So a site has no new key to make
-or to copy about. History stays readable with no key, since the keys may be lost with the site.
+authority's, whose certificate every machine holds, and those of the replicas and of this machine's nodes. So
+a site has no new key to make or to copy about. History stays readable with no key, since the keys may be lost
+with the site.
 """
 
 import contextlib
+import logging
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidTag
+from cryptography.exceptions import InvalidSignature, InvalidTag, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hpke, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
@@ -22,16 +25,20 @@ from soundfix.cluster.files.keys import authority_of, identity_of
 from soundfix.cluster.files.settings import Settings
 from soundfix.evidence.keys import EVIDENCE_KEY
 from soundfix.evidence.seal import public_key
-from soundfix.model.errors import InputError
 from soundfix.store.archive.reader import Archive
 from soundfix.store.archive.writer import install, new_draft, remove_archive
 from soundfix.store.database import connect
+from soundfix.store.ledger.settings import VALUE_PREFIX
 from soundfix.store.recovery.archive_files import read_enclosure
 from soundfix.store.schema.blocks import seal
 from soundfix.store.schema.state import Setting
 
+CERTIFICATE_PREFIX = "certificates/"
+"""Before a replica's name, the value that has its certificate. Each machine's folder has only its own."""
 _SUITE = hpke.Suite(hpke.KEM.P256, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _PURPOSE = b"soundfix backup secrets"
+
+_logger = logging.getLogger(__name__)
 
 
 class _Secrets(msgspec.Struct):
@@ -51,13 +58,12 @@ def encrypt_secrets(plain: Path, destination: Path, settings: Settings) -> None:
     carried = read_enclosure(plain, Carried)
     assert carried, "a site with settings has them in its backup"
     with contextlib.closing(Archive(plain)) as archive:
-        evidence_key = archive.settings().get(EVIDENCE_KEY)
+        evidence_key = (stored := archive.settings()).get(EVIDENCE_KEY)
     public, names = carried.without_secrets()
     if evidence_key and evidence_key.value:
         names.append(f"the evidence key whose public half is {public_key(evidence_key.value)}")
     message = msgspec.msgpack.encode(_Secrets(replace(carried, uplinks=[]), evidence_key))
-    certificates = [identity_of(settings.keys, node.name).certificate for node in settings.nodes]
-    readers = [_public_key(each) for each in (authority_of(settings.keys), *certificates) if each.exists()]
+    readers = _readers(settings, stored)
     public.encrypted = Encrypted(names, [_SUITE.encrypt(message, each, _PURPOSE) for each in readers])
     draft = new_draft(destination)
     try:
@@ -82,7 +88,7 @@ def decrypt_secrets(carried: Carried, keys: Path) -> Decrypted:
     """Try every key in a folder. Settings that were never encrypted come back as they are."""
     if carried.encrypted is None:
         return Decrypted(carried, None, [])
-    for key in map(_private_key, sorted(keys.glob("*.key"))):
+    for key in _private_keys(keys):
         for copy in carried.encrypted.copies:
             with contextlib.suppress(InvalidTag):
                 found = msgspec.msgpack.decode(_SUITE.decrypt(copy, key, _PURPOSE), type=_Secrets)
@@ -90,17 +96,36 @@ def decrypt_secrets(carried: Carried, keys: Path) -> Decrypted:
     return Decrypted(replace(carried, encrypted=None), None, carried.encrypted.names)
 
 
-def _public_key(certificate: Path) -> ec.EllipticCurvePublicKey:
-    with contextlib.suppress(ValueError):
-        key = x509.load_pem_x509_certificate(certificate.read_bytes()).public_key()
-        if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
-            return key
-    raise InputError(f"{certificate} is not a certificate that `soundfix init` has made")
+def _readers(settings: Settings, stored: Mapping[str, Setting]) -> list[ec.EllipticCurvePublicKey]:
+    """History matters more than the secrets, so a certificate that cannot be used stops no backup."""
+    authority, certificates = authority_of(settings.keys), list[x509.Certificate]()
+    for path in (authority, *(identity_of(settings.keys, node.name).certificate for node in settings.nodes)):
+        with contextlib.suppress(OSError, ValueError):
+            certificates.append(x509.load_pem_x509_certificate(path.read_bytes()))
+    for node in settings.replicas:
+        if (shared := stored.get(VALUE_PREFIX + CERTIFICATE_PREFIX + node.name)) and shared.value:
+            # One from before the site's keys were replaced may be that of a stolen key.
+            with contextlib.suppress(OSError, ValueError, TypeError, InvalidSignature):
+                certificate = x509.load_pem_x509_certificate(shared.value)
+                certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(authority.read_bytes()))
+                certificates.append(certificate)
+    keys = (each.public_key() for each in dict.fromkeys(certificates))
+    readers = [key for key in keys if isinstance(key, ec.EllipticCurvePublicKey) and _is_p256(key.curve)]
+    if not readers:
+        _logger.warning(
+            "the backup lacks its secrets, since %s has no certificate to encrypt for", settings.keys
+        )
+    return readers
 
 
-def _private_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    with contextlib.suppress(ValueError, TypeError):
-        key = serialization.load_pem_private_key(path.read_bytes(), None)
-        if isinstance(key, ec.EllipticCurvePrivateKey) and isinstance(key.curve, ec.SECP256R1):
-            return key
-    raise InputError(f"{path} is not a key that `soundfix init` has made: move it out of that folder")
+def _private_keys(folder: Path) -> Iterator[ec.EllipticCurvePrivateKey]:
+    """The folder may also have other programs' keys, or another user's, or a damaged one."""
+    for path in sorted(folder.glob("*.key")):
+        with contextlib.suppress(OSError, ValueError, TypeError, UnsupportedAlgorithm):
+            key = serialization.load_pem_private_key(path.read_bytes(), None)
+            if isinstance(key, ec.EllipticCurvePrivateKey) and _is_p256(key.curve):
+                yield key
+
+
+def _is_p256(curve: ec.EllipticCurve) -> bool:
+    return isinstance(curve, ec.SECP256R1)

@@ -15,7 +15,7 @@ import msgspec
 
 from soundfix.cluster.backup.stopped import WITHHELD_PREFIX, History
 from soundfix.cluster.files.origin import TRIAL_KEY
-from soundfix.evidence.keys import EVIDENCE_KEY, REPLACED_PREFIX, secret_in_force
+from soundfix.evidence.keys import EVIDENCE_KEY, REPLACED_PREFIX, replacement_of, secret_in_force
 from soundfix.store.ledger.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
 from soundfix.store.ledger.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.ledger.settings import TOKEN_PREFIX, Role, Token, token_id_of
@@ -177,6 +177,7 @@ def _with_later(
     _pass_later_sets(TIES, source, settings, real)
     _pass_later_sets(KNOWN_SOUNDS, source, settings, real)
     _keep_replaced_keys_out(settings, real)
+    _keep_real_key(settings, list(filter(source.is_declared_trial_of, real)))
     return settings
 
 
@@ -187,6 +188,15 @@ def _keep_replaced_keys_out(settings: dict[str, Setting], histories: Sequence[Hi
     for history in sorted(histories, key=_recency, reverse=True):
         if not secret_in_force(settings) and (successor := secret_in_force(history.settings)):
             _put(settings, EVIDENCE_KEY, successor)
+
+
+def _keep_real_key(settings: dict[str, Setting], histories: Sequence[History]) -> None:
+    """A trial that could not open its backup's evidence key has made one, which nobody has published."""
+    for history in sorted(histories, key=_recency, reverse=True):
+        if (secret := secret_in_force(history.settings)) and replacement_of(secret) not in settings:
+            if secret != secret_in_force(settings):
+                _put(settings, EVIDENCE_KEY, secret)
+            return
 
 
 def keep_reports(settings: dict[str, Setting], days: int | None) -> None:

@@ -77,6 +77,8 @@ class ReadBack(NamedTuple):
     last: str
     """The piece after which the next check begins."""
     fault: str = ""
+    is_withdrawn: bool = False
+    """Whether the backup is no backup, since a piece is known to be bad and could not be mended."""
 
 
 class Outcome(NamedTuple):
@@ -110,8 +112,10 @@ def store_and_prune(
         else:
             shutil.rmtree(folder, ignore_errors=True)
         key = store_backup(place, site_dir, name, staged, ids[-1])
-        stored = f"{place.url}/{key}"
         checked = read_back(place, key, site_dir, name, staged, last_read)
+        if checked.is_withdrawn:
+            raise OSError(checked.fault)
+        stored = f"{place.url}/{key}"
         ids = prune(place, key, ids, backups.keep)
     except _FAULTS as error:
         cause = str(error)
@@ -196,9 +200,11 @@ def _stage(site_dir: Path, name: str | None, staged: Path) -> None:
 def read_back(place: Place, key: str, site_dir: Path, name: str | None, staged: Path, after: str) -> ReadBack:
     """Check the pieces of a new backup that follow `after` by name, and send again any that is bad.
 
-    The backup is stored already, so a link that breaks meanwhile does not hold it up.
+    The backup is stored already, so a link that breaks meanwhile does not hold it up. But if a piece is
+    read, is wrong and stays so, the manifest is deleted, or it would be kept in the place of a sound backup.
     """
     history, num_bytes, num_bad = key.rpartition("/")[0] + "/", 0, 0
+    before, is_unsound = after, False
     try:
         if not (manifest := _read(place, key)):
             raise OSError(f"{key} is damaged")
@@ -207,19 +213,24 @@ def read_back(place: Place, key: str, site_dir: Path, name: str | None, staged: 
         for count, piece in enumerate(pieces[first:] + pieces[:first]):
             if num_bytes >= place.read_back_bytes and count >= _READ_BACK_SHARE * len(pieces):
                 break
-            after, data = piece, b""
-            with contextlib.suppress(OSError):  # A bad sector shows as an error.
-                data = place.read_back(history + piece)
+            before, after, data = after, piece, b""
+            with contextlib.suppress(OSError):  # A bad sector shows as an error, and so does a broken link.
+                is_unsound = _name_of(data := place.read_back(history + piece)) != piece
             if _name_of(data) != piece:
                 with _open_file(_folders_of(site_dir, name), owners[piece], staged) as file:
                     if not (data := next((own for each, own in _pieces_of(file) if each == piece), b"")):
                         raise OSError(f"{history}{piece} is damaged, and this machine's copy differs")
                 place.put(history + piece, data)
-                if _name_of(place.read_back(history + piece)) != piece:
+                if is_unsound := _name_of(place.read_back(history + piece)) != piece:
                     raise OSError(f"{history}{piece} is damaged, though it was sent again")
                 num_bad += 1
             num_bytes += len(data)
     except _FAULTS as error:
+        if is_unsound:
+            with contextlib.suppress(OSError):  # A place may let nothing be deleted.
+                place.delete(key)
+            # The next try begins with the same piece.
+            return ReadBack(before, f"The new backup in {place.url} is not sound: {error}", is_withdrawn=True)
         return ReadBack(after, f"The backups in {place.url} cannot be shown to be sound: {error}")
     fault = f"Of the backups' pieces in {place.url}, {num_bad} could not be read back, and were sent again"
     return ReadBack(after, f"{fault}: its disk may be failing" if num_bad else "")
