@@ -219,6 +219,8 @@ class EstimatedMap:
         elif self._read_s > -math.inf:
             estimator.recall(self._read_s, now_s, effort)
         self._read_s = -math.inf
+        if self._survey.withdrawn_s < math.inf:
+            estimator.detections.examine_again(self._survey.withdrawn_s, math.inf)
         if self._is_told and self._survey.frames and (origin := self._survey.frames[0].origin_lat_lon):
             estimator.set_test_sounds(
                 known_sounds.noted(() if self._hand.is_mirrored else self._test_sounds, origin)

@@ -49,6 +49,7 @@ class Layouts:
         self._belief, self._options, self.arrays = belief, belief.options.groups, arrays
         self._air = grid.Air(speed_mps, belief.learned.half_range_m)
         self.times_s = np.array([burst.time_s for burst in bursts])
+        self._believed = bursts[-1].sounds_among(belief.sounds)[:1]
         self._heard_s, self._azimuths_rad = np.full((2, len(arrays), len(bursts)), np.nan)
         self._is_listening = np.column_stack([np.isin(arrays, burst.listening) for burst in bursts])
         for array, off_s, on_s in reboots[np.isin(reboots["array"], arrays)].tolist():
@@ -93,6 +94,10 @@ class Layouts:
                 rivals = (np.append(each, loudness) for each, loudness in product(best, _LOUDNESSES))
                 self._fixes[key] = max(rivals, key=lambda fix: self._log_likelihood(places_m, fix, column))
         return np.array([self._fixes[column, each.tobytes()] for column, each in enumerate(by_burst_m)])
+
+    def shift_m(self, fixes: Floats, present: Floats) -> Floats:
+        """Return how far some fixes put the newest burst from its believed sound, or from its present fix."""
+        return np.asarray(fixes[-1, :2] - (self._believed[0].place_m if self._believed else present[-1, :2]))
 
     def _scanned(self, places_m: Floats, column: int, effort: Effort) -> tuple[Floats, Floats]:
         """Return the x, y and time of the cells that fit one burst's times best, and their scores."""

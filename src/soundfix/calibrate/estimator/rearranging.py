@@ -47,7 +47,7 @@ def take_run(belief: Belief, run: Run) -> float:
         earlier = np.flatnonzero(own & (placements["from_s"] < from_s))
         placements["until_s"][earlier] = np.minimum(placements["until_s"][earlier], from_s)
         placement["array"], placement["from_s"], placement["until_s"] = array, from_s, np.inf
-        placement["hung_s"] = from_s
+        placement["hung_s"], placement["disputed_m"] = from_s, 0.0
         placement["link"] = (
             placements["link"][earlier[-1]] if len(earlier) else new_label(placements, "link", array)
         )

@@ -45,7 +45,8 @@ def likeliest_run(
         # Where most arrays are in the run, only the whole order's layout puts the bursts near the truth.
         for fixes in (present, layouts.locate(trial.moved_m, effort)) if trial.is_change.any() else ():
             runs += trial.refined(fixes, effort)
-    return max(runs, key=lambda run: run.log_odds, default=None)
+    # If none is proven, the one that fits best is the one for ellipses to cover.
+    return max(runs, key=lambda run: (max(run.log_odds, 0.0), run.log_likelihood), default=None)
 
 
 class _Trial:
@@ -69,7 +70,7 @@ class _Trial:
         is_moved = self.is_change[:, None] & (layouts.times_s > order.since_s[:, None])
         self.moved_m = layouts.present_m.copy()
         self.moved_m[rows] = np.where(is_moved[..., None], targets_m[:, None], layouts.present_m[rows])
-        self._present_m, self._half_range_m = present[-1, :2], belief.learned.half_range_m
+        self._present, self._half_range_m = present, belief.learned.half_range_m
 
     def refined(self, fixes: Floats, effort: Effort) -> list[Run]:
         """Choose the run for the bursts' fixes and the fixes for the run, in turn."""
@@ -116,7 +117,7 @@ class _Trial:
                 rows,
                 log_odds,
                 evidence.total,
-                fixes[-1, :2] - self._present_m,
+                layouts.shift_m(fixes, self._present),
             )
         ]
 

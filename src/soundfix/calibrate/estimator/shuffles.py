@@ -85,7 +85,7 @@ def shuffled_runs(
                     changed,
                     log_odds,
                     evidence.total + log_prior,
-                    fixes[-1, :2] - present[-1, :2],
+                    layouts.shift_m(fixes, present),
                 )
             )
     return runs

@@ -18,6 +18,7 @@ from soundfix.calibrate.estimator.belief import (
 )
 from soundfix.calibrate.estimator.laws import wrapped
 from soundfix.calibrate.estimator.prediction import angles_of
+from soundfix.calibrate.estimator.withdrawn import absorbing, take_back_move
 from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of, read_survey
@@ -33,6 +34,7 @@ from soundfix.model.tie import Tie, judged
 _OWN_TIE_M, _OWN_TIE_SIGMAS = 50.0, 4.0  # A placement that is farther from its array's tie is not at it.
 _OTHER_TIE_M = 30.0
 _COMPASS_SIGMAS = 4.0
+_LEAST_UNTIED_SIGMA_M = 3.0
 
 
 class Survey:
@@ -51,16 +53,25 @@ class Survey:
         self.loans = Loans(previous, roster, {*self._refuted, *rejected})
         """The places that a map from sounds had found for arrays with no sound tie. They count as ties."""
         self._ties: Sequence[Tie] = ()
+        fixes = stored[["array", "lat", "lon", "accuracy_m", "time_s"]].tolist()
+        self._laid = read_survey([Tie(roster.arrays.names[array], *fix) for array, *fix in fixes])[0]
+        self._given = list[Stay]()
+        """The stays without the loans: as the placements last took them, and as they now are."""
+        self.withdrawn_s = math.inf
+        """From when the last `lay_out` took back any placement whose tie had been removed."""
         self.stays, self._causes = list[Stay](), dict[Tie, str]()
-        self._heard, self._has_changed = set[int](), False
+        self._heard, self._has_changed = set[int](), True
         self.regions = np.zeros(0, np.int64)
         """By tie: the index of its region."""
+        self._stored_regions = np.sort(previous.placements, order=["array", "from_s"])["region"].astype(
+            np.int64
+        )
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties. An array whose tie was refuted gets another chance with a new one."""
         self._refuted = set() if self._ties else self._refuted
         (stays, self._causes), lent = read_survey(ties), self.loans.granted(ties)
-        borrowers = {stay.tie.array for stay in lent}
+        self._given, borrowers = stays, {stay.tie.array for stay in lent}
         self.stays = [stay for stay in stays if stay.tie.array not in borrowers] + lent
         self._causes |= {tie: REFUTED for tie in ties if tie.array in borrowers}
         self._refuted -= {self._roster.arrays.index[name] for name in borrowers}
@@ -68,13 +79,21 @@ class Survey:
 
     def lay_out(self, belief: Belief, heard: set[int]) -> bool:
         """Bring the placements up to date with the ties and the arrays. Return whether the frame is new."""
+        self.withdrawn_s = math.inf
+        if self._has_changed and not self.stays:
+            self._untie(belief)
         if not self.stays or not (self._has_changed or heard != self._heard):
             return False
         index, is_new_frame = self._roster.arrays.index, False
         arrays = np.array([index.get(stay.tie.array, NO_ROW) for stay in self.stays])
         arrays[~np.isin(arrays, list(heard))] = NO_ROW
         if self._has_changed:
+            merged = absorbing(self._laid, self._given)
+            rows = [row for row, stay in enumerate(self.stays) if stay in merged and arrays[row] != NO_ROW]
+            self._used -= {(arrays[row], self.stays[row].tie.lat, self.stays[row].tie.lon) for row in rows}
             is_new_frame = self._read_ties(belief, arrays)
+            belief.ties["array"] = arrays
+            self._take_back_moves(belief, rows)
             _lift(belief)
         belief.ties["array"] = arrays
         keys = [
@@ -110,6 +129,35 @@ class Survey:
         ties = (tie for tie in self._ties if index.get(tie.array) in self._heard)
         return judged((index[tie.array], tie, causes.get(tie, "")) for tie in ties)
 
+    def _take_back_moves(self, belief: Belief, rows: list[int]) -> None:
+        """Undo the moves that the last ties showed within the spans of some of the present ones."""
+        laid, self._laid = self._laid, self._given
+        if rows and (origin := self.frames[0].origin_lat_lon):
+            old, names = _placements_at(laid, origin)[0], np.array([stay.tie.array for stay in laid])
+            for row in rows:
+                since_s = take_back_move(
+                    belief, belief.ties[[row]], old[names == self.stays[row].tie.array], _is_at
+                )
+                self.withdrawn_s = min(self.withdrawn_s, since_s)
+
+    def _untie(self, belief: Belief) -> None:
+        """With no ties left, the map keeps its shape, in a new frame that is not on the Earth."""
+        if self.frames and self.frames[0].origin_lat_lon:
+            self._begin_frame(None)
+        self._laid, self._has_changed = [], False
+        if not len(belief.ties) and len(belief.placements):
+            # The ties were removed before a restart, so the stored places must stand for them.
+            belief.ties = ties = belief.placements.copy()
+            ties["tie"], ties["spot"] = np.arange(len(ties)), -1 - np.arange(len(ties))
+            ties["prior_m"][:, :2], ties["prior_m"][:, HEIGHT] = ties["state"][:, :2], np.nan
+            ties["prior_sigma_m"] = np.sqrt(ties["own_variance"][:, 0]).clip(_LEAST_UNTIED_SIGMA_M)
+            self.regions = self._stored_regions
+            _attach(belief)
+
+    def _begin_frame(self, origin: tuple[float, float] | None) -> None:
+        self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1
+        self.frames = (survey_frame(self.numbers[SURVEY_LETTER], origin, self._options),)
+
     def _read_ties(self, belief: Belief, arrays: Ints) -> bool:
         """Begin a new frame, with nothing learned, if the origin or most first placements have moved."""
         before = self.frames[0].origin_lat_lon if self.frames else None
@@ -125,8 +173,7 @@ class Survey:
         has_moved = _distances_m(firsts[old], ties[rows[new]]) > _OWN_TIE_M
         if origin == before and 2 * (has_moved & ~np.array(is_known)[rows[new]]).sum() <= len(old):
             return False
-        self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1
-        self.frames = (survey_frame(self.numbers[SURVEY_LETTER], origin, self._options),)
+        self._begin_frame(origin)
         belief.placements, belief.sounds, self._used = belief.placements[:0], [], set()
         return True
 

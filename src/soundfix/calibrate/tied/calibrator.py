@@ -298,14 +298,22 @@ class SiteCalibrator:
         }
 
     def _is_quiet_again(self, now_s: float) -> bool:
-        """Return whether a well tied map has so few sounds that receipts would keep better clocks."""
-        found, options = self._published, self._options
-        if options.true_clocks or not options.has_receipts or now_s - self._busy_s < _SPELL_GAP_S:
+        """Return whether a well tied map has so few sounds that receipts would keep better clocks.
+
+        The two steps need many sounds to find a moved array. So if its new tie waits, a lull is enough.
+        """
+        found, options, traffic = self._published, self._options, self._traffic
+        if options.true_clocks or not options.has_receipts:
+            return False
+        is_awaited = traffic.is_in_lull(now_s) and bool(self._moved_unheard(now_s))
+        if not is_awaited and now_s - self._busy_s < _SPELL_GAP_S:
             return False
         num_tied = np.sum(found.ties["rejection"] == NO_ROW)
         if not 0 < _TIED_SHARE * np.sum(found.arrays["clock"] != NO_ROW) <= num_tied:
             return False
-        return not main_frame(found)[1].unconfirmed and self._traffic.has_been_quiet(self._busy_s, now_s)
+        return not main_frame(found)[1].unconfirmed and (
+            is_awaited or traffic.has_been_quiet(self._busy_s, now_s)
+        )
 
     def _hand_back(self, is_quiet: bool, now_s: float, effort: Effort) -> None:
         """Have the estimator carry on from the published map, and from a sample of the sounds behind that."""

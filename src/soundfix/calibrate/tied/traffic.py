@@ -17,7 +17,7 @@ _BUSY_HZ = 1 / 60  # An array that reports sounds this often keeps its clock sha
 _BUSY_SPAN_S = 300.0
 _BUSY_SHARE = 0.25  # of the arrays must have reported a sound in that time
 _QUIET_SHARE = 0.5  # of that rate; between the two, a site keeps whichever map it has
-_QUIET_S = 1200.0
+_QUIET_S, _LULL_S = 1200.0, 60.0
 _LINKABLE_REPORTS = 8  # With fewer for each array in all the time that linking looks at, it finds no map.
 _REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
 _SAMPLED_REPORTS = 80  # So many for each array give the estimator its sightings of a spell.
@@ -112,6 +112,13 @@ class Traffic:
         if self._count_since(now_s - _QUIET_S) > _QUIET_SHARE * _BUSY_HZ * _QUIET_S * self.num_arrays:
             return False
         return 2 * len(np.unique(self._since(busy_s)["array"])) > self.num_arrays
+
+    def is_in_lull(self, now_s: float) -> bool:
+        """Return whether sounds have been rare for the last minute."""
+        count = np.count_nonzero(self._since(now_s - _LULL_S)["kind"] != HEARTBEAT_KIND)
+        return now_s > self.first_s + _LULL_S and bool(
+            count < _QUIET_SHARE * _BUSY_HZ * _LULL_S * self.num_arrays
+        )
 
     def is_rushing(self, now_s: float) -> bool:
         """Return whether reports with directions come far more often than a busy site needs."""
