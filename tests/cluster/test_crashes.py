@@ -23,7 +23,7 @@ def test_one_crash_is_a_problem_on_every_node_also_after_a_restart_and_a_kill_is
     cluster.until(lambda: node.gauge("worker_restarts_total", worker="core"))
     for _ in range(2):
         cluster.until(lambda: node.service.ready)
-        cluster.call(node, NodeChecks(None, None, list)._share(node.service))
+        cluster.call(node, NodeChecks(None, None, list)._share(node.service, 0.0))
         signs = cluster.call(other, find_signs(other.service, 0))
         assert (f"crash/core/{node.name}" in {sign.key for sign in signs}) == crashed
         node.stop()
