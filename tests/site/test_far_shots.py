@@ -8,6 +8,7 @@ import pytest
 from soundfix.locate.batch import associate
 from soundfix.model import earth
 from soundfix.model.calibration import Frame
+from soundfix.model.report import OTHER_KIND
 from soundfix.store.queries.types import holds
 from tests.support.locate.coincidences import NEW, QUIET
 from tests.support.locate.forest import changed, hear, numbered
@@ -54,3 +55,21 @@ def test_on_vague_clocks_every_ellipse_has_a_width_and_a_likely_length():
     variances_m2 = np.linalg.eigvalsh(found)
     assert variances_m2.min() > 1
     assert variances_m2.max() < 4000**2
+
+
+def mislabelled(reports, chosen):
+    reports["kind"][chosen] = OTHER_KIND
+    return reports
+
+
+def test_wrong_labels_at_its_last_arrays_do_not_retract_it():
+    stage = beating(mislabelled(hear(GROVE, 2300.0, 100.0, 60.0, 24), slice(16, None)), calibration=QUIET)
+    stage.until(120)
+    assert {(line.location.status, line.location.kind) for line in stage.feed} == {("located", "gunshot")}
+
+
+def test_one_whose_hearers_are_scattered_and_disagree_is_still_announced():
+    reports = hear(GROVE, 3000.0, 100.0, 60.0, 35)[np.arange(35) % 3 > 0]
+    stage = beating(mislabelled(reports, slice(1, None, 4)), calibration=TIED)
+    stage.until(120)
+    assert [(line.kind, line.may_be) for line in stage.standing("delayed")] == [("gunshot", "distant")]

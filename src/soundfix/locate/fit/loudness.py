@@ -18,6 +18,8 @@ _MOST_NEARESTS = 1.6
 _GROWTH = 3.0
 _LONGEST_HALF_RANGE_M = 3500.0
 _CALLED_SHARE = 0.7  # Detectors agree so well on a shot's label, and seldom on thunder's.
+# Among many members this many over half will do, or a few late wrong labels would retract a located shot.
+_CLEAR_MAJORITY = 1.5
 
 
 @kernel
@@ -31,14 +33,20 @@ def allow_for_loudness(scene: Scene, memory: Memory, track: Record) -> None:
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         mean_m += level_length(heard["x_m"] - source[0], heard["y_m"] - source[1]) / track["count"]
-    if is_called_shot(memory, track):
+    least_shots = min(_CALLED_SHARE * track["count"], track["count"] / 2 + _CLEAR_MAJORITY)
+    if _count_shots(memory, track) >= least_shots:
         track["half_range_m"] = max(usual_m, min(mean_m, most_m))
 
 
 @kernel
 def is_called_shot(memory: Memory, track: Record) -> bool:
     """Return whether the members of a track or of a front agree that it is a shot."""
+    return bool(_count_shots(memory, track) >= _CALLED_SHARE * track["count"])
+
+
+@kernel
+def _count_shots(memory: Memory, track: Record) -> int:
     count = 0
     for k in range(track["count"]):
         count += at(memory.heard, track["members"][k])["kind"] == GUNSHOT_KIND
-    return bool(count >= _CALLED_SHARE * track["count"])
+    return count

@@ -50,6 +50,9 @@ _CIRCLES = 3.0  # Trying every radius round the hearers is worth about so many i
 # Hearers are scattered if chance would put them as close more often than this, and half are this far out.
 _SCATTERED_CHANCE, _SCATTERED_M = 0.01, 550.0
 _KNOWN_SHARE = 0.78  # Scattered hearers that agree on a label so well may have wrong ties, or hear two saws.
+# A gun beyond the rim scatters its hearers too, over one side of the site, which chance does this often.
+# This share of them call it a shot and hear it from under this sine, and no thunder has come for this long.
+_ONE_SIDE_CHANCE, _LOW_SHOT_SHARE, _LOW_SINE, _STORM_S = 0.3, 0.6, 0.15, 600.0
 # A shot has reached nearly all its hearers this long after the third. Thunder goes on to the whole site.
 _SPREADING_S = 2.5
 _MOST_HEARING_SHARE = 0.85  # of the neighbours; a shot that more of them hear is among dense arrays
@@ -188,6 +191,8 @@ class Search:
         as_close, radius_m = _closeness(so_far["array"], places_m, neighbours)
         is_scattered = as_close > _SCATTERED_CHANCE and radius_m > _SCATTERED_M
         is_unknown = (heard["kind"][following] == kind).mean() < _KNOWN_SHARE
+        is_calm = abs(made_s - self.aloft_s) > _STORM_S
+        is_scattered &= not (is_calm and as_close < _ONE_SIDE_CHANCE and _is_low_shot(so_far))
         if (is_scattered and is_unknown) or _is_aloft(so_far, float(is_late.mean()), int(neighbours.sum())):
             self.aloft_s = made_s
         if abs(made_s - self.aloft_s) < VOLLEY_S or (firsts["kind"] == kind).mean() < _LEAST_ALIKE_SHARE:
@@ -392,6 +397,13 @@ def _is_aloft(hearers: Table, late_share: float, num_neighbours: int) -> bool:
     most = max(_MOST_HEARING_SHARE * num_neighbours, _FEW_NEIGHBOURS)
     fills_site = len(hearers) > most and late_share > _MOST_LATE_SHARE
     return bool(is_wide or fills_site or is_steep(hearers))
+
+
+def _is_low_shot(hearers: Table) -> bool:
+    """Return whether most of some `DETECTION` rows are called shots, and were measured at the horizon."""
+    rises = hearers["doa"][:, 2]
+    is_low = (rises != 0) & (rises < _LOW_SINE)
+    return bool(min(is_low.mean(), (hearers["kind"] == GUNSHOT_KIND).mean()) >= _LOW_SHOT_SHARE)
 
 
 def is_steep(hearers: Table) -> bool:
