@@ -8,7 +8,7 @@ But "the present map" meant one near sound of the usual loudness, on clocks that
 
 | Innocent reading | Where |
 |---|---|
-| The sound was far off. | `Burst.is_from_afar`, before any trial |
+| The sound was far off. | `Burst.unless_far`, before any trial |
 | The clocks were misread, or are vague. | `Burst.redated`, at each trial |
 | It was louder or fainter than usual. | A fourth unknown of each fix, in `Layouts.locate` |
 | The array has a steady lag of its own. | A mixture in `Layouts.log_likelihoods` |
@@ -30,4 +30,4 @@ But "the present map" meant one near sound of the usual loudness, on clocks that
 
 ## What is left
 
-Two unexplained bursts soon after a power cut can still set their hearers aside, until the next bursts bring them back. A real slip is mended about one shot later than before, and ellipses cover it meanwhile.
+Two bursts that fit no one source, soon after a power cut, can still set their hearers aside, until the next bursts bring them back. A real slip is mended about one shot later than before, and ellipses cover it meanwhile.

@@ -80,3 +80,9 @@ def test_arrays_return_to_their_ties_though_none_has_a_place_by_which_to_find_a_
         shoot(woods, place)
     assert_located(woods.volley(8), 40)
     assert_unharmed(woods)
+
+
+def test_shots_that_are_too_loud_to_be_believed_set_no_rebooted_array_aside():
+    woods = after_a_power_cut(4).wait(HOUR_S)
+    for place in (-1050 + 300j, -1050 - 300j, -1050):
+        assert_unharmed(shoot(woods, place, half_range_m=1700.0))

@@ -34,6 +34,8 @@ class Burst(NamedTuple):
     listening: Ints
     lead_variances_s2: Floats | float = 0.0
     """What receipts leave unknown of the onsets' times."""
+    fitting_share: float = 0.0
+    """Of its hearers, those that one source fitted by the map of its time, believed or not."""
 
     def share_of(self, sound: Sound) -> float:
         """Return the share of its hearers that have a direct report of a sound."""
@@ -54,17 +56,19 @@ class Burst(NamedTuple):
         time_s, variances_s2 = float(np.median(onsets["time_s"])), covariances_s2[:, 0, 0].clip(0) * is_known
         return self._replace(time_s=time_s, onsets=onsets, lead_variances_s2=variances_s2)
 
-    def is_from_afar(self, belief: Belief, receipts: Receipts, speed_mps: float) -> bool:
-        """Return whether the present map explains it best by a source beyond where faults seek one."""
+    def unless_far(self, belief: Belief, receipts: Receipts, speed_mps: float) -> "Burst | None":
+        """Return it with its `fitting_share`, unless its best source lies beyond where faults seek one."""
         rows, options = belief.rows_at(self.onsets["array"], self.time_s), belief.options.groups
         if len(onsets := self.onsets[rows != NO_ROW]) < options.smallest_group:
-            return False
+            return self
         found = arrivals_of(belief, onsets, belief.placements[rows[rows != NO_ROW]], np.ones(1), receipts)
         read = recast(found, HEARING)
         read["clock_sigma_s"], read["speed_mps"] = found["sigma_s"], speed_mps
         read["bearing_rad"][np.isinf(found["bearing_variance"])] = np.nan
         near, far = (likeliest_source(read, options.reach_m, is_far, True) for is_far in (False, True))
-        return far.nats > near.nats and len(far.arrays) >= _FAR_SHARE * len(read)
+        if far.nats > near.nats and len(far.arrays) >= _FAR_SHARE * len(read):
+            return None
+        return self._replace(fitting_share=len(near.arrays) / len(self.onsets))
 
     def is_of_two_guns(self, belief: Belief) -> bool:
         """Return whether a sound fits many of its hearers, and another does too, or a group is out of reach.

@@ -207,7 +207,7 @@ class Estimator:
         """Return the window's burst, unless a far sound explains it. That is no evidence against the map."""
         belief, speed_mps = self.belief, expected_speed_mps(self.belief, self.told_speed_mps)
         burst = find_burst(window, centre_m, belief.options.groups)
-        return None if burst and burst.is_from_afar(belief, self.receipts, speed_mps) else burst
+        return burst and burst.unless_far(belief, self.receipts, speed_mps)
 
     def _would_pass_for_moves(self, burst: Burst) -> bool:
         """Return whether it is of two guns, among arrays whose reboots make a move easy to believe."""

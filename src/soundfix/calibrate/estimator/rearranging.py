@@ -96,12 +96,13 @@ def set_unexplained_aside(belief: Belief, bursts: list[Burst], reboots: Table) -
     on_s[
         (on_s - 2 <= placements["from_s"][rows]) & (placements["spot"][rows] != placements["spot"][rows - 1])
     ] = np.inf
-    # Slow radios and echoes spoil part of a burst too, so less will do unless a crew has handled the array.
-    least_shares = np.where(placements["hung_s"][rows] >= on_s - 2, options.explained_share, _INNOCENT_SHARE)
+    # Slow radios and echoes spoil part of a burst too, and a very loud shot may fit without being believed.
+    # So less will do, unless a crew has handled the array.
+    is_handled = placements["hung_s"][rows] >= on_s - 2
     for burst in of_distinct_spots(bursts):
-        is_explained = (
-            max(map(burst.share_of, burst.sounds_among(belief.sounds)), default=0.0) >= least_shares
-        )
+        share = max(map(burst.share_of, burst.sounds_among(belief.sounds)), default=0.0)
+        is_innocent = share >= _INNOCENT_SHARE or burst.fitting_share >= options.whole_share
+        is_explained = np.where(is_handled, share >= options.explained_share, is_innocent)
         has_heard = np.isin(arrays, burst.onsets["array"]) & (burst.time_s > on_s)
         misfits, fits = misfits + has_heard * ~is_explained, fits + has_heard * is_explained
     if (is_moved := (misfits >= options.misfits_to_move) & (fits == 0)).sum() < options.smallest_group:
