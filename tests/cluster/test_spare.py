@@ -20,6 +20,7 @@ from soundfix.cluster.quorum.spare import Spare
 from soundfix.model.errors import InputError
 from soundfix.site.parts.checkpoint import Checkpoint
 from soundfix.store.archive.writer import ArchiveWriter
+from soundfix.store.log.interface import Trimmed
 from soundfix.store.log.rest import Rest
 from soundfix.store.log.sqlite import LogDamaged, SqliteLog
 from soundfix.store.recovery.archive_files import ledger_after, read_state
@@ -232,6 +233,26 @@ def test_a_node_that_has_only_its_spare_refuses_to_start_and_can_be_backed_up_fr
     backup = "backup", tmp_path / "backup", "--dir", stopped.parent
     assert "only an earlier copy of it can be read" in refusal(*backup)
     assert f": {count} reports" in soundfix(*backup, "--incomplete")
+
+
+def test_a_node_with_no_archive_is_sent_to_its_spare_though_a_record_before_that_is_damaged(stopped):
+    async def spoil_before_a_new_spare():
+        spoil_first_record_after_the_spare(stopped)
+        async with started(stopped) as (_, _, spare):
+            await spare.renew_if_due()
+
+    async def test():
+        async with started(stopped) as (folder, log, spare):
+            with pytest.raises(Trimmed) as cause:  # Only this makes a node turn to its spare.
+                await anext(log.follow(0))
+            assert await spare.refill(str(cause.value))
+            await catch_up(folder, log)
+
+    sound = all_reports(stopped / ARCHIVE_FILE)
+    asyncio.run(within_deadline(spoil_before_a_new_spare()))
+    (stopped / ARCHIVE_FILE).unlink()
+    asyncio.run(within_deadline(test()))
+    assert all_reports(stopped / ARCHIVE_FILE) == sound
 
 
 def test_a_node_that_has_only_its_segments_does_not_start_as_a_new_site(stopped):

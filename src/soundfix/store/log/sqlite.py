@@ -240,6 +240,8 @@ class SqliteLog:
     def _read(self, after: int) -> list[Entry]:
         batch: list[Entry] = []
         size = 0
+        if after < self.trimmed:  # Damage to later records must not hide that the reader needs a later copy.
+            raise Trimmed(f"position {after + 1} has left the log")
         query = "SELECT position, crc, record FROM records WHERE position > ? ORDER BY position"
         try:
             for position, crc, record in self._db.execute(query, (after,)):
