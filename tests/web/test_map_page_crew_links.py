@@ -139,3 +139,15 @@ def test_back_returns_to_the_place_in_the_list_after_a_reload_on_an_incident(pos
     expect(page.locator("#facts")).to_contain_text("Incident")
     live(page).tap("#back")
     expect(rows(page).nth(30)).to_be_in_viewport()
+
+
+@open_bug("a test sound whose reports came late, and which is not located, is called unused")
+def test_a_test_sound_whose_reports_came_late_is_not_called_unused(node):
+    beat(node)
+    adopt(node, axes := Axes("f1"))
+    made_s, (lat, lon) = round(time.time()) - 100, axes.degrees(400 + 600j)
+    heard = {"boot": 1, "seq": 900, "time": made_s, "reliability": 0, "kind": "other"}
+    node.ask("POST", "/v1/reports", "\n".join(json.dumps(heard | {"array": name}) for name in NAMES))
+    node.ask("POST", "/v1/test-sounds", f"lat,lon,time\n{lat},{lon},{made_s}\n")
+    (judged,) = node.ask("GET", "/v1/test-sounds/unused").json["heard"]
+    assert not judged["words"].startswith("not used")
