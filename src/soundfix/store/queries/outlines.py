@@ -17,8 +17,7 @@ from soundfix.model.calibration import Frame
 from soundfix.model.ids import number_of
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.epochs.restating import Passage, Points, Similarity
-from soundfix.site.feed.incidents import Incident
-from soundfix.site.feed.places import SAW
+from soundfix.site.feed.incidents import ALERT_KINDS, Incident
 from soundfix.store.archive.reader import Archive
 from soundfix.store.queries.atlas import Atlas, atlas_of
 from soundfix.store.queries.events import lines_at
@@ -80,10 +79,10 @@ def find_outlines(archive: Archive, query: Query, marked: Sequence[str]) -> Outl
     """Return a large page of the incidents that `find_incidents` gives. The query must have no box."""
     members, following = find_members(archive, query)
     located = members.compress(~members["retracted"] & ~np.isnan(members["x"]))
-    is_saw = located["spelling"] == code_of(SAW)
-    # The last of each incident's events is then the one that gives it its kind.
+    alerts = np.isin(located["spelling"], list(map(code_of, ALERT_KINDS)))
+    # The last of each incident's events is then the one that gives it its kind, as in `summarise`.
     events = located.take(
-        np.lexsort([located["cursor"], located["is_run"] | is_saw, is_saw, located["incident"]])
+        np.lexsort([located["cursor"], located["is_run"] | alerts, alerts, located["incident"]])
     )
     incidents, starts, counts = np.unique(events["incident"], return_index=True, return_counts=True)
     rows, names = np.zeros(len(incidents), OUTLINE), dict[int, str | None]()
