@@ -17,6 +17,11 @@ shrinks in place, so a checkpoint has its progress with no further record. Suspe
   backfill looked at 416 reports before and at the backlog's 240 now.
 - A checkpoint of many ranges rounds their ends outward to a fixed grid, by about one report each. The earlier rounding was by
   a quarter of a span's length, which is how 10.0 million became 8.4.
+- Each range says why it is owed. One that a change of the map or the clocks caused is set apart once it is old, however short.
+  What a fault left is set apart only if it is also long. Before that, a live run with splitting parts had each new owner begin
+  with the cold start's ranges, from id 0, while the outage waited.
+- The search for a seam's twins has its own epoch in the checkpoint. While it held back the common one, each new owner read
+  those epochs again, and owed all that they had spoiled, up to the present.
 - Old debts may begin a job every 10 s, even while recent sweeps wait for theirs. A recent backlog can therefore wait behind one
   old job.
 

@@ -110,7 +110,7 @@ def test_status_shows_a_backlog_until_it_is_located_and_an_old_one_is_a_problem(
         until_placed(node)
         young, old, paid = owe([0, 1, 2], 20), owe([0, 1], 610), owe([], 0)
     assert young.exit_code == 0 and "Past reports of 3 of the arrays are still to be located" in young.output
-    assert old.exit_code == 3 and "Past sounds have waited 10 minutes to be located" in old.output
+    assert old.exit_code == 3 and "Past sounds have waited 10 min to be located" in old.output
     assert paid.exit_code == 0 and "Past" not in paid.output
 
 

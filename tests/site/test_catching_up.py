@@ -73,6 +73,38 @@ def test_an_old_debt_is_paid_although_recent_ones_keep_the_backfill_busy(monkeyp
     assert set(range(10, 130, 3)) <= set(stage.times_s())
 
 
+def test_an_outage_goes_before_an_older_past_that_a_calibration_has_made_owed(monkeypatch):
+    monkeypatch.setattr(backfill, "_RECENT_REPORTS", 200)
+    past, outage = shots(*range(10, 40, 3)), held_until(shots(100), 120)
+    executor = Slow(costs_s={look_again: 1000.0})
+    stage = staged(executor, past, outage, shots(*range(123, 200, 3)), calibration=Calibration())
+    stage.until(50)
+    stage.adopt(GROVE)
+    stage.until(200)
+    executor.costs_s = {look_again: 20.0}
+    hand_over(stage)
+    stage.until(235)
+    assert 100 in stage.times_s() and 10 not in stage.times_s()
+    stage.until(320)
+    assert stage.times_s()[:11] == [*range(10, 40, 3), 100]
+
+
+def test_a_seam_that_waits_for_its_search_brings_no_paid_debt_back_at_a_handover():
+    offsets_s = GROVE.clocks["offset_s"] + 6.0
+    stage = staged(
+        Slow(), shots(*range(10, 200, 6)), calibration=changed(GROVE, "clocks", offset_s=offsets_s)
+    )
+    stage.until(30)
+    stage.site._leader.repairs.invalidations._twins.add(np.arange(49), 0, 12, START_S + 1000, stage.epoch)
+    stage.adopt(GROVE)
+    stage.until(200)
+    stage.executor.looked_ids = []
+    hand_over(stage)
+    stage.until(260)
+    assert stage.times_s() == list(range(10, 200, 6))
+    assert np.all(stage.reports["array_time_s"][stage.executor.looked_ids] > START_S + 170)
+
+
 def test_the_live_sounds_beside_a_slow_backlog_are_not_located_again():
     outage = shots(*range(10, 70, 3))
     outage["received_s"] += 60

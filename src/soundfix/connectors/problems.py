@@ -9,6 +9,7 @@ import numpy as np
 
 from soundfix.cluster.files.settings import Topic
 from soundfix.cluster.service import Service
+from soundfix.connectors.ages import rough_age
 from soundfix.connectors.alert import box_round
 from soundfix.connectors.backup_schedule import progress_of
 from soundfix.connectors.device_faults import site_device_faults
@@ -119,7 +120,7 @@ async def find_signs(service: Service, backup_days: float) -> list[Sign]:
     if service.now_s() > _unlimited_from_s(tokens):
         signs.append(Sign("token", _UNLIMITED_TOKEN))
     if (backlog := service.backlog()) and backlog.age_s > _BACKLOG_S:
-        words = f"Past sounds have waited {backlog.age_s // 60:,.0f} minutes to be located"
+        words = f"Past sounds have waited {rough_age(backlog.age_s)} to be located"
         signs.append(Sign("backlog", f"{words}: the machines may have too little idle time"))
     since_s = service.now_s() - _DEVICE_FAULT_S
     return signs + [

@@ -20,6 +20,7 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.location import RegionState
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import Roster
+from soundfix.site.backfill.ranges import Why
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.outages import Outages
@@ -176,7 +177,9 @@ class Leader:
         gained, head = own & ~was_own, self._history.head()
         self._feed_writer.doubts.has_gap |= bool((own != was_own).any())
         for some, checkpoint in last_checkpoints(head.checkpoints, ground, np.flatnonzero(gained[:-1])):
-            self.backfill.owe(some, checkpoint.done_report_id if checkpoint else 0, next_report_id)
+            self.backfill.owe(
+                some, checkpoint.done_report_id if checkpoint else 0, next_report_id, Why.MISSED
+            )
             if checkpoint:
                 believe(some, checkpoint)
                 self.repairs.inherit(Legacy(some, checkpoint, head.epoch, next_report_id, self._withdrawn))
@@ -222,7 +225,7 @@ class Leader:
 
     def skip(self, next_report_id: int) -> None:
         """Say that the live locator has skipped some reports. Its open tracks go to the backfill."""
-        self.backfill.owe(self._own_arrays(), self._progress[0][1], next_report_id)
+        self.backfill.owe(self._own_arrays(), self._progress[0][1], next_report_id, Why.MISSED)
         self._refinements.flush()
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
         self._live_arbiter, self._feed_writer.doubts.has_gap = self._new_arbiter(), True

@@ -233,7 +233,8 @@ class Repairs:
 
     def _inherit_epochs(self, legacy: Legacy) -> None:
         last = legacy.checkpoint
-        self.invalidations.inherit(legacy.arrays, last.epoch or legacy.epoch_in_force, last.last_change)
+        epoch = last.epoch or legacy.epoch_in_force
+        self.invalidations.inherit(legacy.arrays, epoch, last.seams_epoch or epoch, last.last_change)
 
     def _inherit_unsearched(self, legacy: Legacy) -> None:
         last = legacy.checkpoint

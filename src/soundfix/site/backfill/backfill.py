@@ -34,6 +34,7 @@ from soundfix.site.backfill.passages import newest_first
 from soundfix.site.backfill.ranges import (
     LAST_ID,
     STORED_DEBT,
+    Why,
     in_ranges,
     merged,
     next_held_id,
@@ -193,10 +194,10 @@ class Backfill:
         self._read_s.append(np.maximum(reports["received_s"], read_s))
         self._noted_epoch = epoch
 
-    def owe(self, arrays: Ints, first_id: int, stop_id: int) -> None:
+    def owe(self, arrays: Ints, first_id: int, stop_id: int, why: Why = Why.CALIBRATED) -> None:
         """Owe a second look to every report of these arrays in this span of ids."""
         if first_id < stop_id:
-            self._debtors.owe(arrays, first_id, stop_id - 1)
+            self._debtors.owe(arrays, first_id, stop_id - 1, why=why)
 
     def owe_reports(self, reports: Table) -> None:
         """Owe a second look to these `REPORT` rows, if their arrays have local numbers."""
@@ -290,10 +291,12 @@ class Backfill:
                 waits = sounded & late & ~cut_short & (read_s - time_s < LATEST_S)
                 self._stragglers.add(reports.compress(waits), time_s[waits])
                 late &= ~waits
-        owed = sounded & (late | cut_short | ~clocked)
-        came_late = owed & clocked & (reports["received_s"] - time_s >= LATE_S)
-        self._debtors.owe_late(reports.compress(came_late))
-        self.owe_reports(reports.compress(owed & ~came_late))
+        is_owed = sounded & (late | cut_short | ~clocked) & (reports["array"] < UNNUMBERED)
+        why = np.select(
+            [~clocked, reports["received_s"] - time_s >= LATE_S], [Why.CALIBRATED, Why.LATE], Why.MISSED
+        )
+        owed = reports.compress(is_owed)
+        self._debtors.owe(owed["array"], owed["id"], owed["id"], why=why[is_owed])
         self._doubts.add(find_doubts(reports.compress(clocked), epoch))
         if (late & sounded).any():
             self._debtors.expect_more(float(reports["received_s"][late & sounded][-1]))

@@ -16,6 +16,7 @@ from soundfix.site.backfill.ranges import (
     LAST_ID,
     RANGE,
     STORED_DEBT,
+    Why,
     as_ranges,
     finish,
     merged,
@@ -41,7 +42,7 @@ MOST_LISTED = 256
 _NEAR_REPORTS = 8
 _MOST_SWEEPS = 4  # at once; newer debts do not wait for a long sweep of older ones
 
-DEBT = extended(RANGE, ("only_late", "i8"), ("seen_s", "f8"), ("ripe_s", "f8"), ("due_s", "f8"))
+DEBT = extended(RANGE, ("why", "i8"), ("seen_s", "f8"), ("ripe_s", "f8"), ("due_s", "f8"))
 """A `STORED_DEBT`, with when it was first seen and when it has waited long enough. Unknown times are NaN."""
 
 
@@ -99,10 +100,12 @@ class Debtors:
         other._merged = debts.compress(~taken)
 
     def take_older(self, sweep: Table, stop_id: int, least_ids: int) -> None:
-        """Owe what another's sweep has before an id, where that is long, and take it out of the sweep."""
+        """Owe what another's sweep has before an id, and take it out. What a fault left must also be long."""
         older = within(sweep, 0, stop_id - 1)
-        self._add_afresh(older.compress(is_long := older["last_id"] - least_ids >= older["first_id"]))
-        sweep[is_long] = within(sweep[is_long], stop_id, LAST_ID)
+        is_old = older["last_id"] - least_ids >= older["first_id"]
+        is_old |= (sweep["why"] == Why.CALIBRATED) & (sweep["last_id"] < stop_id)
+        self._add_afresh(older.compress(is_old))
+        sweep[is_old] = within(sweep[is_old], stop_id, LAST_ID)
 
     def release(self, arrays: Ints) -> None:
         """Forget these arrays' debts, which are another part's now. Sweeps go on without them."""
@@ -138,15 +141,16 @@ class Debtors:
         return float(np.nan_to_num(self._due()["ripe_s"], nan=-np.inf).min(initial=self._retry_s))
 
     def owe(
-        self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, since_s: Floats | float = np.nan
+        self,
+        arrays: Ints,
+        first_ids: Ints | int,
+        last_ids: Ints | int,
+        since_s: Floats | float = np.nan,
+        why: Ints | Why = Why.MISSED,
     ) -> None:
         """Add a debt for each of these arrays, which may repeat. `since_s` dates a debt that is not new."""
         if len(arrays):
-            self._added.append(as_debts(arrays, first_ids, last_ids, seen_s=since_s))
-
-    def owe_late(self, reports: Table) -> None:
-        """Owe `REPORT` rows that were received late. The prompt ones between them are not owed."""
-        self._added.append(as_debts(reports["array"], reports["id"], reports["id"], only_late=True))
+            self._added.append(as_debts(arrays, first_ids, last_ids, seen_s=since_s, why=why))
 
     def expect_more(self, now_s: float) -> None:
         """Say that a backlog may be coming in."""
@@ -255,10 +259,10 @@ class Debtors:
         return now_s - self._grew_s >= _LULL_S or now_s - self._ripe_since_s >= _LONGEST_WAIT_S
 
 
-def as_debts(arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, **columns: Floats | float) -> Table:
+def as_debts(arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, **columns: object) -> Table:
     """Return a `DEBT` for each of these arrays. The times that are not given are not known."""
     unknown = dict.fromkeys(("seen_s", "ripe_s", "due_s"), np.nan)
-    return as_ranges(DEBT, arrays, first_ids, last_ids, **(unknown | columns))
+    return as_ranges(DEBT, arrays, first_ids, last_ids, **{**unknown, "why": Why.MISSED, **columns})
 
 
 def _have(clocked: Mask, debts: Table) -> Mask:

@@ -11,7 +11,7 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.past import UNNOTICED_S
 from soundfix.site.backfill.past_calibration import read_past
-from soundfix.site.backfill.ranges import in_ranges, next_held_id, rows_holding, unfinished
+from soundfix.site.backfill.ranges import Why, in_ranges, next_held_id, rows_holding, unfinished
 from soundfix.site.backfill.unread_reports import find_doubts
 from soundfix.site.backfill.windows import LATE_S, SETTLE_S
 from soundfix.site.epochs.epoch import Epoch
@@ -52,7 +52,7 @@ def gather_debts(
         forgotten = np.isfinite(time_s) & (epoch.clock_index.read(reports)[0] == NO_ROW)
         doubts.append(find_doubts(reports.compress(~forgotten), epoch, now_s))
         possible = (time_s >= head.kept_from_s) & (time_s < now_s + Locator.HORIZON_S)
-        only_late = sweep["only_late"][rows_holding(sweep, reports["array"], reports["id"])] > 0
+        only_late = sweep["why"][rows_holding(sweep, reports["array"], reports["id"])] == Why.LATE
         possible &= ~only_late | (reports["received_s"] - time_s >= LATE_S - _REFINED_S)
         ids.append(reports["id"][possible])
         arrays.append(reports["array"][possible])

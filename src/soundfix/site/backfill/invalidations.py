@@ -33,11 +33,14 @@ class _Aftermath(NamedTuple):
 
 
 class _Missed(NamedTuple):
-    """Some arrays whose former owner had got no further than this epoch and this change."""
+    """Some arrays whose former owner had got no further than these epochs and this change."""
 
     arrays: Ints
     epoch: int
+    seams_epoch: int
     last_change: int
+    may_have_suspects: bool
+    """Whether more than their seams is left."""
 
 
 class Invalidations:
@@ -60,13 +63,18 @@ class Invalidations:
         """Its fields of a `Checkpoint`."""
         epoch = self._jobs.epoch
         numbers = [epoch.number, *(each.epoch for each in self._aftermaths)]
-        numbers += [*(each.epoch for each in self._missed), *self._twins.epochs]
+        numbers += [each.epoch for each in self._missed]
+        seams = [*numbers, *(each.seams_epoch for each in self._missed), *self._twins.epochs]
         changes = [_last_change(epoch), *(each.last_change for each in self._missed)]
-        return {"epoch": min(numbers), "last_change": min(changes)}
+        return {"epoch": min(numbers), "seams_epoch": min(seams), "last_change": min(changes)}
 
     @property
     def is_reading(self) -> bool:
         """Whether suspects that a former owner had yet to find may still come to light."""
+        return self._has_epochs_to_read and any(each.may_have_suspects for each in self._missed)
+
+    @property
+    def _has_epochs_to_read(self) -> bool:
         return bool(self._missed) and self._now_s >= self._retry_s
 
     @property
@@ -78,7 +86,7 @@ class Invalidations:
     @property
     def settled(self) -> bool:
         """Whether it has no epochs to read, and no seam to search."""
-        return not (self.is_reading or self._twins.epochs)
+        return not (self._has_epochs_to_read or self._twins.epochs)
 
     def enter(self, earlier: Epoch, now_s: float) -> None:
         """Owe what the present epoch shows of the one before it."""
@@ -97,13 +105,13 @@ class Invalidations:
                 arrays = np.union1d(arrays, np.flatnonzero(newly_read))
                 self._twins.add(arrays, first_id, stop_id, self._now_s, epoch.number)
 
-    def inherit(self, arrays: Ints, epoch: int, last_change: int) -> None:
+    def inherit(self, arrays: Ints, epoch: int, seams_epoch: int, last_change: int) -> None:
         """Go on for some arrays from their former owner's `progress`."""
         present = self._jobs.epoch
         spoiled = spoiled_since(present, present, last_change, self._jobs.history, self.share)
         self._owe(spoiled, _among(arrays), epoch)
-        if epoch < present.number:
-            self._missed.append(_Missed(arrays, epoch, last_change))
+        if seams_epoch < present.number:
+            self._missed.append(_Missed(arrays, epoch, seams_epoch, last_change, epoch < present.number))
 
     def owe_faded(self, now_s: float, next_report_id: int) -> None:
         """Owe the aftermaths that are over. Call it about once a second."""
@@ -116,22 +124,23 @@ class Invalidations:
         """Take one small step of reading the epochs that former owners missed, and of searching seams."""
         self._now_s = now_s
         self._twins.work(now_s)
-        if self.is_reading:
+        if self._has_epochs_to_read:
             self._reading = self._reading or self._read_missed()
             if next(self._reading, None) is None:
                 self._reading = None
 
     def _read_missed(self) -> Steps[None]:
         missed, stop = list(self._missed), self._jobs.epoch.number
-        first = min(each.epoch for each in missed)
+        first = min(each.seams_epoch for each in missed)
         if not (found := (yield from self._jobs.run(find_spoiled, first, stop, self.share))):
             self._retry_s = self._now_s + _RETRY_S
             return
         del self._missed[: len(missed)]
-        for arrays, epoch, _ in missed:
+        for arrays, epoch, seams_epoch, *_ in missed:
             for earlier, spoiled in found[0]:
-                if earlier >= epoch:
-                    self._owe(spoiled, _among(arrays[self._owns(arrays)]), earlier)
+                if earlier >= seams_epoch:
+                    left = [each for each in spoiled if each.is_slight or earlier >= epoch]
+                    self._owe(left, _among(arrays[self._owns(arrays)]), earlier)
 
     def _owe(self, spoiled: list[Invalidated], owns: Callable[[Ints], Mask], earlier: int) -> None:
         for listed, first_id, stop_id, misread_s, lingers, is_slight in spoiled:

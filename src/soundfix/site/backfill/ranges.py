@@ -6,6 +6,7 @@ its finished rows as empty ranges.
 
 import zlib
 from collections.abc import Callable
+from enum import IntEnum
 
 import numpy as np
 
@@ -13,16 +14,24 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.tables import extended, rows_of
 
 RANGE = np.dtype([("array", "i8"), ("first_id", "i8"), ("last_id", "i8")])
-STORED_DEBT = extended(RANGE, ("only_late", "i8"), ("due_s", "i8"))
-"""Reports that are owed a look, or only those of them that came late, and since when they could have had it.
-
-That time is 0 if they could not yet.
-"""
+STORED_DEBT = extended(RANGE, ("why", "i8"), ("due_s", "i8"))
+"""Reports that are owed a look, `Why`, and since when they could have had it. That is 0 if not yet."""
 SUSPECT = extended(RANGE, ("cursor", "i8"), ("is_gross", "i8"))
 """Reports that a wrong clock has read, whose lines up to a cursor have yet to be checked."""
 LAST_ID = np.iinfo(np.int64).max
 
 _MOST_RANGES = 16  # of one array; with more, the shortest gaps between them are closed
+
+
+class Why(IntEnum):
+    """Why a range is owed. One that is made of several has the least of their values."""
+
+    CALIBRATED = 0
+    """The map or the clocks have changed since. Such debts are long, and give way to the others once old."""
+    MISSED = 1
+    """The live locator passed over it, as in a fault."""
+    LATE = 2
+    """The same, but only for those of its reports that came late."""
 
 
 def as_ranges(

@@ -82,6 +82,8 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     """`Misreadings.progress`."""
     epoch: int = 0
     """The reports that the epochs up to this one have shown to be spoiled are done with, or are owed."""
+    seams_epoch: int | None = None
+    """The same for their slight seams, whose search for twins may be further behind. None means `epoch`."""
     last_change: int = 0
     """The same for the arrays' changes up to this number."""
     settled_cursor: int = 0
