@@ -12,8 +12,9 @@ A debt is a row with an array, a first id and a last id (`site/backfill/ranges.p
 shrinks in place, so a checkpoint has its progress with no further record. Suspects are the same rows with a cursor.
 
 - Two ranges are joined only if their array would make about eight reports between them. A look reads as many in its margins.
+  On a small site they are joined across 100,000 ids, which take only seconds.
 - An array has at most 16 ranges, and beyond that its shortest gaps are closed. That bounds a checkpoint.
-- A backlog's range owes only the reports that came late. In the test of a backlog that comes beside live reports, the
+- On a busy part, a backlog's range owes only the reports that came late. In the test of a backlog that comes beside live reports, the
   backfill looked at 416 reports before and at the backlog's 240 now.
 - A checkpoint of many ranges rounds their ends outward to a fixed grid, by about one report each. The earlier rounding was by
   a quarter of a span's length, which is how 10.0 million became 8.4.
@@ -46,7 +47,11 @@ These were set aside by reasoning, and not built.
 - **Holding sweeps by the ground of gross suspects.** A window covers a whole part, and a fleet's faulty clocks lie all over it.
   Holding only the sounds that have a suspect report is exact.
 
-## A wrong guess
+## Wrong guesses
+
+Exact ranges seemed right for every site. But two worlds of many clock faults then kept doubled shots, which a look at the reports
+between the owed ones had been merging. Why those need that look was not traced. So a small site still gets it, and all sweeps still
+wait for the first job of a new reading of gross suspects.
 
 The first version joined ranges by their gap alone. Quiet arrays with no clock then had many short ranges, none of which was long
 enough to be set apart as old, so a cold start's past no longer gave way to recent work. Such an array owes every report, and

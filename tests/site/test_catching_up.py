@@ -2,17 +2,24 @@
 
 import msgspec
 import numpy as np
+import pytest
 
 from soundfix.cluster.roles.history import Held
 from soundfix.feed.history import Batch
 from soundfix.model.calibration import Calibration
-from soundfix.site.backfill import backfill, misreadings
+from soundfix.site.backfill import backfill, backfill_queue, misreadings
 from soundfix.site.backfill.second_look import look_again
 from soundfix.site.parts import checkpoint
 from soundfix.site.replay import Inline
 from soundfix.site.storage import memory
 from tests.support.locate.forest import START_S, changed, hear, numbered
 from tests.support.site.stage import GROVE, Stage, held_until, shots
+
+
+@pytest.fixture(autouse=True)
+def large_site(monkeypatch):
+    """A few hundred reports stand for a province's millions."""
+    monkeypatch.setattr(backfill_queue, "_NEAR_IDS", 0)
 
 
 class Slow(Inline):
@@ -105,7 +112,8 @@ def test_a_seam_that_waits_for_its_search_brings_no_paid_debt_back_at_a_handover
     assert np.all(stage.reports["array_time_s"][stage.executor.looked_ids] > START_S + 170)
 
 
-def test_the_live_sounds_beside_a_slow_backlog_are_not_located_again():
+def test_the_live_sounds_beside_a_slow_backlog_are_not_located_again(monkeypatch):
+    monkeypatch.setattr(backfill, "_BUSY_HZ", 0.0)
     outage = shots(*range(10, 70, 3))
     outage["received_s"] += 60
     stage = staged(Slow(), outage, shots(*np.arange(71.5, 130, 3)))

@@ -257,6 +257,8 @@ class Backfill:
     def work(self, now_s: float) -> None:
         """Take one small step of the newest sweep that is not waiting."""
         self._now_s, self.busy, self._num_settling = now_s, self._misreadings.work(now_s), 0
+        if self._misreadings.holds_sweeps:
+            return
         if _step(self._sweeps) or _step(self._straggler_sweeps):
             self.busy = True
         elif not self.holds_old and (self._num_settling == len(self._sweeps) or now_s >= self._old_turn_s):
@@ -285,16 +287,17 @@ class Backfill:
         clocked = np.append(epoch.clocked, False).take(reports["array"], mode="clip")
         late, sounded = read_s - time_s >= LATE_S, reports["kind"] != HEARTBEAT_KIND
         cut_short = time_s < self._whole_from_s(reports["array"]) + _WAY_S
+        is_busy = sounded.sum() > _BUSY_HZ * max(read_s[-1] - read_s[0], _LEAST_COUNTED_S)
         if (late & sounded).sum() < _RARE_SHARE * sounded.sum():
             late = read_s - time_s >= _RARE_LATE_S
-            if sounded.sum() > _BUSY_HZ * max(read_s[-1] - read_s[0], _LEAST_COUNTED_S):
+            if is_busy:
                 waits = sounded & late & ~cut_short & (read_s - time_s < LATEST_S)
                 self._stragglers.add(reports.compress(waits), time_s[waits])
                 late &= ~waits
         is_owed = sounded & (late | cut_short | ~clocked) & (reports["array"] < UNNUMBERED)
-        why = np.select(
-            [~clocked, reports["received_s"] - time_s >= LATE_S], [Why.CALIBRATED, Why.LATE], Why.MISSED
-        )
+        # Looking at prompt reports beside late ones may mend what a wrong clock did, but is dear if busy.
+        came_late = is_busy & (reports["received_s"] - time_s >= LATE_S)
+        why = np.select([~clocked, came_late], [Why.CALIBRATED, Why.LATE], Why.MISSED)
         owed = reports.compress(is_owed)
         self._debtors.owe(owed["array"], owed["id"], owed["id"], why=why[is_owed])
         self._doubts.add(find_doubts(reports.compress(clocked), epoch))

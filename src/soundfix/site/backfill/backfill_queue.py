@@ -40,6 +40,7 @@ MOST_LISTED = 256
 """With more debts than this, a checkpoint rounds their ends, by about one report of each."""
 # Debts are joined if an array makes about this many reports between them. A look's margins hold as many.
 _NEAR_REPORTS = 8
+_NEAR_IDS = 100_000  # So are any that are this near, since the site's reports between them take only seconds.
 _MOST_SWEEPS = 4  # at once; newer debts do not wait for a long sweep of older ones
 
 DEBT = extended(RANGE, ("why", "i8"), ("seen_s", "f8"), ("ripe_s", "f8"), ("due_s", "f8"))
@@ -80,9 +81,8 @@ class Debtors:
 
     def _near_ids(self, arrays: Ints) -> Ints:
         """An array that has no clock owes all its reports, however seldom they come."""
-        return np.where(
-            self._clocked.take(arrays, mode="clip"), _NEAR_REPORTS * self.num_site_arrays, LAST_ID
-        )
+        near_ids = max(_NEAR_REPORTS * self.num_site_arrays, _NEAR_IDS) if self.num_site_arrays else 0
+        return np.where(self._clocked.take(arrays, mode="clip"), near_ids, LAST_ID)
 
     def inherit(self, debts: Table) -> None:
         """Take a former owner's `summary`."""

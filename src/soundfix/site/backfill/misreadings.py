@@ -69,6 +69,8 @@ class Misreadings:
         self._reading: Iterator[bool] | None = None
         self._now_s, self._retry_s = -math.inf, -math.inf
         self._gross: Table | None = None
+        self.holds_sweeps = self._has_new_gross = False
+        """All sweeps wait for the first job on new gross suspects. That is mostly all of their reading."""
         self.num_gross = 0
         """Rises whenever some of what a sweep has found so far may be grossly misdated."""
         self._last_gross = dict[int, int]()
@@ -112,6 +114,8 @@ class Misreadings:
         self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, error_s: Floats | float
     ) -> None:
         """Say that these reports of some arrays were read with clocks that were this far out."""
+        if len(arrays) and np.any(error_s > GROSS_S):
+            self.holds_sweeps = self._has_new_gross = True
         self._add(
             as_ranges(SUSPECT, arrays, first_ids, last_ids, cursor=LAST_CURSOR, is_gross=error_s > GROSS_S)
         )
@@ -123,6 +127,7 @@ class Misreadings:
             self._reading = self._read_back()
         if (busy := next(self._reading, None) if self._reading else None) is None:
             self._reading = None
+            self.holds_sweeps = self._has_new_gross and not self.settled
         return bool(busy)
 
     def _add(self, suspects: Table) -> None:
@@ -135,6 +140,7 @@ class Misreadings:
         begun_s = self._now_s
         while self._now_s < begun_s + _IN_FLIGHT_S:
             yield False
+        self._has_new_gross = False
         if not len(self._waiting):
             return  # They have become another part's meanwhile.
         self._checking, self._waiting = self._waiting, self._waiting[:0]
@@ -150,6 +156,7 @@ class Misreadings:
             yield from transactor.until_it_stands(self._put_right, lines)
             yield from self._copies.merge(waiting=True)
             finish(checking, checking["first_id"] >= checked_id)
+            self.holds_sweeps = self._has_new_gross and not len(unfinished(checking))
             checking["cursor"], self._gross = checking["cursor"].clip(max=cursor), None
         self._checking, self._gross = checking[:0], None
 
