@@ -18,13 +18,13 @@ from soundfix.cluster.backup.told_records import ToldPage, leave_for_couriers
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.last_requests import LastRequests, last_requests_files, read_last_requests
 from soundfix.cluster.files.origin import ARCHIVE_FILE, set_aside
+from soundfix.cluster.given_tokens import TokenJudge
 from soundfix.cluster.replaced_changes import TheirChanges, take_changes
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.model.report import MAX_ARRAYS, MAX_TIME_S, Report
 from soundfix.store.ledger.senders import HELD_PREFIX, Sender
-from soundfix.store.ledger.settings import REVOKED_PREFIX, decode_token, token_keys
 from soundfix.store.queries.export import StoredReport
 from soundfix.store.recovery.lacking import lacking_among
 from soundfix.store.reports.first_receipts import GivenReport
@@ -48,7 +48,7 @@ class Parcel(msgspec.Struct, kw_only=True):
     reports: list[StoredReport] = []
     """Each is one token's delivery."""
     tokens: dict[str, Setting] | None = None
-    """That history's settings of those tokens, if it is known to have acknowledged the reports."""
+    """That history's `settings_of_tokens`, if it is known to have acknowledged the reports."""
     changes: TheirChanges | None = None
     """They come last, since a mark needs the sound that it is of."""
 
@@ -72,9 +72,9 @@ async def _take_reports(
     """Those that the site would have refused are stored as a `HELD_PREFIX` sender's, and withdrawn."""
     await service.until_archived()
     lacking = await asyncio.to_thread(lacking_among, reports, archive, CLIENT_PATIENCE_S)
-    keys, allowed, barred = token_keys(service.settings), [], []
+    judge, allowed, barred = TokenJudge(service.settings, theirs), [], []
     for report in lacking:
-        if report.token not in keys or _was_allowed(report, keys[report.token], service.settings, theirs):
+        if judge.allows(report):
             allowed.append(report)
         else:
             barred.append(replace(report, token=HELD_PREFIX + report.token))
@@ -83,22 +83,6 @@ async def _take_reports(
         barred = await asyncio.to_thread(lacking_among, barred, archive, CLIENT_PATIENCE_S)
         await _submit(service, barred, are_held=True)
     return len(allowed) + len(barred)
-
-
-def _was_allowed(report: StoredReport, key: str, ours: Settings, theirs: Settings | None) -> bool:
-    """Return whether it came before the revocation or the limit, if any, that bars it on the site now."""
-    token = decode_token(ours[key].value)
-    if token and (token.arrays is None or report.array in token.arrays):
-        return True
-    if theirs is None:
-        return False
-    when = None if token else ours.get(f"{REVOKED_PREFIX}{report.token}")
-    # A history that has this very bar took no such report after it, whatever its nodes' clocks said.
-    bar = [ours[key], when] if when else [ours[key]]
-    if all(each.key in theirs and theirs[each.key].value == each.value for each in bar):
-        return True
-    barred_s = token.limited_s if token else when and when.value and msgspec.msgpack.decode(when.value)
-    return bool(barred_s and report.first_received and report.first_received < barred_s)
 
 
 async def _submit(service: Service, reports: list[StoredReport], *, are_held: bool) -> None:

@@ -13,11 +13,11 @@ from pathlib import Path
 from soundfix.cluster.backup.stopped import History, read_survivors
 from soundfix.cluster.backup.told_records import told_since
 from soundfix.cluster.files.last_requests import last_requests_files, read_last_requests
+from soundfix.cluster.given_tokens import settings_of_tokens
 from soundfix.cluster.giving_back import Parcel, Settings
 from soundfix.cluster.replaced_changes import own_settings, read_changes
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.store.archive.reader import Archive
-from soundfix.store.ledger.settings import REVOKED_PREFIX, token_keys
 from soundfix.store.queries.export import StoredReport
 from soundfix.store.recovery.archive_files import ledger_after
 from soundfix.store.recovery.lacking import (
@@ -112,10 +112,6 @@ def _report_steps(path: Path, site_archive: Path, settings: Settings, logs: Sequ
 
 def _parcels(reports: Sequence[StoredReport], settings: Settings | None) -> list[Step]:
     """The settings are those of the history that acknowledged the reports, if one is known to have."""
-    tokens = None
-    if settings is not None:
-        keys, names = token_keys(settings), {each.token for each in reports}
-        wanted = (key for name in keys.keys() & names for key in (keys[name], REVOKED_PREFIX + name))
-        tokens = {key: settings[key] for key in wanted if key in settings}
+    tokens = None if settings is None else settings_of_tokens(settings, {each.token for each in reports})
     starts = range(0, len(reports), MAX_REQUEST_REPORTS)
     return [Parcel(reports=list(reports[at : at + MAX_REQUEST_REPORTS]), tokens=tokens) for at in starts]

@@ -170,7 +170,7 @@ def _check_limits(role: Role, limits: TokenLimits) -> None:
 def _fields(token: Token, unplaced: dict[str, int]) -> dict[str, Any]:
     arrays = None if token.arrays is None else sorted(token.arrays)
     shown = msgspec.structs.asdict(token)
-    del shown["limited_s"], shown["chose_arrays"]
+    del shown["limited_s"], shown["each_limited_s"]
     return shown | {"arrays": arrays, "unplaced": unplaced.get(token.id, 0)}
 
 

@@ -10,7 +10,7 @@ import msgspec
 
 from soundfix.model.errors import InputError
 from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Places, Withdrawal, find_withdrawal, permitted
-from soundfix.store.ledger.settings import TOKEN_PREFIX, decode_token
+from soundfix.store.ledger.settings import TOKEN_PREFIX, ArrayLimit, decode_token
 from soundfix.store.schema.state import Setting
 
 _BY = "a restore"
@@ -49,6 +49,9 @@ class LaterChanges:
                 raise InputError(f"the backup has no device token in force with the id {name}")
             key, token = devices[name]
             put(key, token.limited(now_s, arrays=permitted(arrays)))
+        for name in self.revoked:
+            # When it was revoked is not known, but it may bring nothing to cut-off replicas from now on.
+            put((limit := ArrayLimit(now_s, frozenset())).key_for(name), limit)
         for sender, array, since_s in self.withdrawn:
             name, _ = find_withdrawal(settings, sender, array, since_s, None)
             withdrawal = Withdrawal(

@@ -35,6 +35,7 @@ from soundfix.store.ledger.settings import (
     VALUE_PREFIX,
     Token,
     decode_token,
+    token_id_of,
     token_keys,
 )
 from soundfix.store.queries.unfounded import unfounded_arrays
@@ -66,6 +67,7 @@ class SendersApi(SettingsApi):
             return Change(key, _encode(token.limited(self._presence.now_s(), **limits)))
 
         try:
+            await self._keep_array_limit(token_id)
             return self._read((await write(self._replica, caller, decide)).key, Token)
         except NotFound:
             return None
@@ -84,6 +86,8 @@ class SendersApi(SettingsApi):
                 ):  # The last admin stays, since nobody could issue another.
                     await self.revoke_token(token.id)
             elif isinstance(self._restriction(setting), Change):
+                if key.startswith(TOKEN_PREFIX):
+                    await self._keep_array_limit(token_id_of(key.removeprefix(TOKEN_PREFIX)))
                 await write(self._replica, SERVICE_ITSELF, functools.partial(self._restriction, setting))
             count += ledger.setting(key) != own
         return count
@@ -113,7 +117,8 @@ class SendersApi(SettingsApi):
         key, value, own = setting.key, setting.value, self._replica.ledger.setting(setting.key).value
         if key.startswith(TOKEN_PREFIX):
             ours, theirs = decode_token(own), decode_token(value)
-            return Change(key, value) if ours and theirs and theirs.limited_s > ours.limited_s else key
+            merged = ours.with_later_limits(theirs) if ours and theirs else ours
+            return key if merged == ours else Change(key, _encode(merged))
         if value and key.startswith(WITHDRAWAL_PREFIX):
             known, withdrawal = self._read(key, Withdrawal), msgspec.msgpack.decode(value, type=Withdrawal)
             if known is None:

@@ -1,6 +1,7 @@
 """Reading and writing the ledger's settings: tokens and named values."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -136,10 +137,20 @@ class SettingsApi:
             return Change(key, None, rests_on=admins, beside=beside)
 
         try:
+            await self._keep_array_limit(token_id)
             await write(self._replica, caller, decide)
         except NotFound:
             return False
         return True
+
+    async def _keep_array_limit(self, token_id: str) -> None:
+        """Call this before a token changes. One record could not hold two of the longest limits."""
+        await self._replica.barrier()
+        with contextlib.suppress(NotFound):
+            if (token := self._find_token(token_id)[1]).has_chosen_arrays:
+                await write_once(
+                    self._replica, token.array_limit.key_for(token.id), _encode(token.array_limit)
+                )
 
     async def tokens(self) -> list[Token]:
         """Return the tokens that have not been revoked, oldest first."""
