@@ -15,10 +15,12 @@ from soundfix.store.ledger.settings import (
     token_id_of,
 )
 from soundfix.store.queries.export import StoredReport
+from soundfix.store.reports.first_receipts import FIRST_RECEIPTS_PREFIX
 from soundfix.store.schema.state import Setting
 from tests.support.cluster.retention import ask
 from tests.support.cluster.service import stored_reports
 from tests.support.cluster.simulation import Cluster
+from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import START_S
 from tests.support.web.locating import calibration
 
@@ -43,9 +45,10 @@ class CutOff:
     def limit(self, **limits):
         self._put(KEY, decode_token(self.settings[KEY].value).limited(self._later_s(), **limits))
 
-    def revoke(self):
-        self.settings[KEY] = Setting(KEY, 2)
-        self._put(REVOKED_PREFIX + GATEWAY, self._later_s())
+    def revoke(self, secret="gateway"):
+        key = TOKEN_PREFIX + (digest := hash_token(secret))
+        self.settings[key] = Setting(key, 2)
+        self._put(REVOKED_PREFIX + token_id_of(digest), self._later_s())
 
     def issue(self, secret):
         token = new_token(digest := hash_token(secret), "device", secret, self._later_s())
@@ -141,6 +144,15 @@ def test_a_token_that_a_revoked_admin_may_have_issued_brings_only_withdrawn_repo
     assert theirs.give_back() == [True, False]
 
 
+@open_bug("A revoked token leaves no record of when it was issued, or by whom")
+def test_a_revoked_admin_s_token_brings_only_withdrawn_reports_though_it_is_revoked_too(cluster):
+    theirs = CutOff(cluster)
+    revoke(cluster, "laptop")
+    theirs.take("elm", theirs.issue("late"))
+    theirs.revoke("late")
+    assert theirs.give_back() == [False]
+
+
 def test_a_restore_s_revocation_bars_later_reports_though_the_other_history_made_it_later(cluster):
     theirs = CutOff(cluster)
     ours = theirs.settings | {KEY: Setting(KEY, 2)}
@@ -149,3 +161,11 @@ def test_a_restore_s_revocation_bars_later_reports_though_the_other_history_made
     theirs.take("oak")
     theirs.revoke()
     assert list(map(TokenJudge(ours, theirs.tokens()).allows, theirs.reports)) == [True, False]
+
+
+def test_the_reports_of_many_tokens_do_not_each_leave_a_setting(cluster):
+    theirs = CutOff(cluster)
+    for number in range(20):
+        theirs.take("oak", f"mqtt/{number}")
+    assert all(theirs.give_back())
+    assert sum(key.startswith(FIRST_RECEIPTS_PREFIX) for key in cluster.nodes[0].service.settings) <= 2

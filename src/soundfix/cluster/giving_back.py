@@ -87,15 +87,22 @@ async def _take_reports(
 
 async def _submit(service: Service, reports: list[StoredReport], *, are_held: bool) -> None:
     """The deliveries of one report keep their order, so that the same one counts as did before."""
-    turns, by_turn, now_s = Counter[object](), defaultdict(list), service.now_s()
-    for report in reports:
-        turns[identity := (report.array, report.boot, report.seq, report.time)] += 1
-        by_turn[turns[identity], report.token or ""].append(_as_given(report, now_s, are_held))
-    for (_, sender), given in sorted(by_turn.items()):
+
+    async def submit(sender: str, given: list[Report]) -> None:
         if are_held:
             await withdraw_from_now(service, sender)
         if refused := await service.submit(given, Sender(sender, max_unplaced=MAX_ARRAYS)):
             raise Unavailable(next(iter(refused.values())))
+
+    turns, now_s = Counter[object](), service.now_s()
+    by_turn = defaultdict[int, dict[str, list[Report]]](dict)
+    for report in reports:
+        turns[identity := (report.array, report.boot, report.seq, report.time)] += 1
+        given = by_turn[turns[identity]].setdefault(report.token or "", [])
+        given.append(_as_given(report, now_s, are_held))
+    for _, by_sender in sorted(by_turn.items()):
+        # Sent together they share a record. Each record leaves a setting of `FirstReceipts` for good.
+        await asyncio.gather(*(submit(*each) for each in by_sender.items()))
 
 
 def _as_given(report: StoredReport, now_s: float, is_held: bool) -> Report:

@@ -7,7 +7,6 @@ import logging
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -20,7 +19,7 @@ from soundfix.site.feed.withdrawals import is_lost
 from soundfix.site.storage.repeats import IDENTITY
 from soundfix.store.archive.reader import Archive, copies_key
 from soundfix.store.ledger.machine import Ledger
-from soundfix.store.ledger.senders import SENDER_PREFIX, read_all
+from soundfix.store.ledger.senders import SENDER_PREFIX
 from soundfix.store.queries.deletion import reports_at
 from soundfix.store.queries.export import StoredReport, as_reports, export_reports
 from soundfix.store.recovery.archive_files import read_catalogue
@@ -28,7 +27,6 @@ from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.first_receipts import FirstReceipts
 from soundfix.store.schema.blocks import ArchiveDamaged, OldBlockDamaged, join
 from soundfix.store.schema.copies import COPY
-from soundfix.store.schema.state import Setting
 from soundfix.store.segments.directory import Series
 from soundfix.store.segments.files import folder_of, names_in, span_of
 from soundfix.store.segments.reports import CHUNK_REPORTS
@@ -101,7 +99,7 @@ def _copies_digests(path: Path) -> dict[int, int]:
 def stored_reports(path: Path, ids: range) -> list[StoredReport]:
     """Return an archive's reports with these ids, with none marked as withdrawn."""
     with contextlib.closing(Archive(path, 0)) as archive:
-        senders = _senders_in(archive.settings())
+        senders = _senders_in(archive)
         return _decode_lines(export_reports(archive, ids, None, archive.roster().kinds, senders, ()))
 
 
@@ -109,7 +107,7 @@ def stored_deliveries(path: Path, ids: range) -> list[StoredReport]:
     """Return an archive's reports with these ids, once for each sender that brought them."""
     with contextlib.closing(Archive(path, 0)) as archive:
         rows, settings = archive.reports_by_id(ids.start, ids.stop), archive.settings()
-        roster = dataclasses.replace(archive.roster(), senders=_senders_in(settings))
+        roster = dataclasses.replace(archive.roster(), senders=_senders_in(archive))
         copies = _exact_copies(archive, rows)
     return _deliveries(
         rows, rows[rows["id"].searchsorted(copies["id"])], copies, roster, FirstReceipts(settings)
@@ -139,7 +137,7 @@ def lacking_among(deliveries: list[StoredReport], path: Path, patience_s: float)
         known = draft.rows[draft.rows["array"] < draft.num_known]
         stored = other.repeated_by(known) if len(known) else known
         copies = _exact_copies(other, stored)
-        names, kept_s = _senders_in(other.settings()).names, other.horizon().time_s
+        names, kept_s = _senders_in(other).names, other.horizon().time_s
     identities = dict(zip(stored["id"].tolist(), stored[IDENTITY].tolist(), strict=True))
     brought = defaultdict(set)
     for report_id, sender in (*stored[["id", "sender"]].tolist(), *copies[["id", "sender"]].tolist()):
@@ -157,8 +155,8 @@ def lacking_among(deliveries: list[StoredReport], path: Path, patience_s: float)
     ]
 
 
-def _senders_in(settings: Mapping[str, Setting]) -> Names:
-    return Names(["", *read_all(settings, SENDER_PREFIX, str)])
+def _senders_in(archive: Archive) -> Names:
+    return Names(["", *(msgspec.msgpack.decode(each) for each in archive.values_under(SENDER_PREFIX))])
 
 
 def _exact_copies(archive: Archive, rows: Table) -> Table:

@@ -31,6 +31,8 @@ class FirstReceipts:
         keys = sorted(key for key in settings if key.startswith(FIRST_RECEIPTS_PREFIX))
         blocks = [settings[key].value for key in keys]
         self._runs = join([recast(unpack_table(block), _RUN) for block in blocks if block], _RUN)
+        self._room = self._runs
+        """The runs are its first rows, so that adding some does not copy all."""
         self._flipped: dict[tuple[float, float], bytes] = {}
 
     @property
@@ -47,7 +49,11 @@ class FirstReceipts:
         runs = np.zeros(len(starts), _RUN)
         runs["first_id"], runs["stop_id"] = ids[starts], np.append(ids[starts[1:] - 1], ids[-1]) + 1
         runs["first_s"], runs["stored_s"] = first_s[starts], stored_s
-        self._runs, self._flipped = join([self._runs, runs], _RUN), {}
+        if (count := len(self._runs) + len(runs)) > len(self._room):
+            self._room = join([self._runs, np.zeros(len(runs) + count // 4, _RUN)], _RUN)
+        self._room[len(self._runs) : count] = runs
+        self._runs = self._room[:count]
+        self._flipped = {span_s: _flip(bounds, runs, *span_s) for span_s, bounds in self._flipped.items()}
         block = pack_table(runs, rising=("first_id", "stop_id", "first_s"))
         # The zeros make the keys' order that of the ids.
         store(Setting(f"{FIRST_RECEIPTS_PREFIX}{ids[0]:016}", 1, block))
@@ -76,11 +82,13 @@ class FirstReceipts:
     def flipped(self, since_s: float, until_s: float) -> bytes:
         """Return `Withdrawn.flipped` for a span of time."""
         if (since_s, until_s) not in self._flipped:
-            first, stored = (
-                (since_s <= self._runs[name]) & (self._runs[name] < until_s)
-                for name in ("first_s", "stored_s")
-            )
-            runs = self._runs[first != stored]
-            bounds = np.setxor1d(runs["first_id"], runs["stop_id"], assume_unique=True)
-            self._flipped[since_s, until_s] = bounds.tobytes()
+            self._flipped[since_s, until_s] = _flip(b"", self._runs, since_s, until_s)
         return self._flipped[since_s, until_s]
+
+
+def _flip(bounds: bytes, runs: Table, since_s: float, until_s: float) -> bytes:
+    """Return the bounds with those of the runs whose two times lie on different sides of the span."""
+    first, stored = ((since_s <= runs[name]) & (runs[name] < until_s) for name in ("first_s", "stored_s"))
+    runs = runs[first != stored]
+    added = np.setxor1d(runs["first_id"], runs["stop_id"], assume_unique=True)
+    return np.setxor1d(np.frombuffer(bounds, np.int64), added, assume_unique=True).tobytes()
