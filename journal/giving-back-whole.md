@@ -52,3 +52,5 @@ alternated, with three nodes on a busy machine, and were timed from the returnin
 - A lost incident is taken back and its sound is opened again under a new id, so a phone rings for both.
 - A revocation that release 0.8.0 or a restore made has no time. That token's reports count only if their own history has
   the revocation too, and are otherwise stored as withdrawn.
+- A token that was both issued and revoked in the other history leaves no time of issue. Its reports count, even if an admin's
+  token that the site had revoked may have issued it.

@@ -77,7 +77,7 @@ async def _take_reports(
         if judge.allows(report):
             allowed.append(report)
         else:
-            barred.append(replace(report, token=HELD_PREFIX + report.token))
+            barred.append(replace(report, token=f"{HELD_PREFIX}{report.token}"))
     await _submit(service, allowed, are_held=False)
     if barred:
         barred = await asyncio.to_thread(lacking_among, barred, archive, CLIENT_PATIENCE_S)
