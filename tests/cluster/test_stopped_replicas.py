@@ -138,7 +138,7 @@ def test_an_undo_takes_in_the_furthest_log_that_was_set_aside(killed, tmp_path):
         shutil.copytree(node.dir, tmp_path / node.name / "set-aside/0001-replaced")
     shutil.rmtree((replaced := tmp_path / "n1/set-aside/0001-replaced") / "etcd")
     restore(replaced / ARCHIVE_FILE, tmp_path, "real", LaterChanges(are_all=True), "n1", replace=True)
-    assert len(history_of(tmp_path / "n1").settings) == COUNT
+    assert history_of(tmp_path / "n1").settings.keys() == {"restore/0", *(f"key {n}" for n in range(COUNT))}
 
 
 @pytest.mark.parametrize("damage", [b"", b"\xa5" * 65_536])
