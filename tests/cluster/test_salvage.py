@@ -87,6 +87,13 @@ def salvaged(site):
     return said, contextlib.closing(Archive(path))
 
 
+def kept_settings(archive):
+    """Returns all but the note that the restore itself has left."""
+    settings = archive.settings()
+    del settings["restore/0"]
+    return settings
+
+
 def test_a_restored_site_serves_all_but_the_damaged_blocks(old, monkeypatch, tmp_path):
     spoil(old, "reports", 4096)
     spoil(old, "lines", BASE + 256)
@@ -179,7 +186,7 @@ def test_a_page_of_zeros_costs_only_what_was_on_it(old, tmp_path):
             seqs = archive.reports_by_id(0, state.next_report_id)["seq"]
             assert all(seq in (number, -1) for number, seq in enumerate(seqs)) and len(seqs) == 9003
             assert [seqs.min() < 0, state.num_lines < 700, not archive.epoch(6)].count(True) <= 1
-            assert archive.roster().arrays.names == ["a1"] and archive.settings() == settings
+            assert archive.roster().arrays.names == ["a1"] and kept_settings(archive) == settings
 
 
 @pytest.mark.parametrize("copy", [0, 1])
@@ -194,7 +201,7 @@ def test_a_changed_byte_in_either_copy_of_what_cannot_be_done_without_costs_noth
     said, opened = salvaged(old)
     with opened as archive:
         assert "lost 0 of those reports, 0 more lines" in said and archive.state().next_report_id == 9003
-        assert archive.settings() == before.settings and archive.roster().arrays.names == ["a1"]
+        assert kept_settings(archive) == before.settings and archive.roster().arrays.names == ["a1"]
 
 
 def test_damage_to_both_copies_of_a_setting_is_refused(old, tmp_path):
