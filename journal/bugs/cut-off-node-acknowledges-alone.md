@@ -7,4 +7,4 @@
   What it acknowledges from one disk is listed as a fault. A node that starts with an empty disk counts as having been away all along, so the others' full queues are now a problem.
 - **Options that lost:** Trusting MQTT 5's Receive Maximum. A broker may use a smaller window, and would then drop uplinks with no disk lost at all.
 - **Cost:** With a small window the broker's queue waits for 2 to 60 s, once for each connection.
-- **Tests:** The last two of `tests/connectors/test_other_brokers.py`, and `test_a_node_that_lost_its_disk_has_not_covered_another_s_full_queue` in `tests/connectors/test_losses_are_shown.py`.
+- **Tests:** The two that begin `test_without_a_spare_connection` in `tests/connectors/test_other_brokers.py`, and `test_a_node_that_lost_its_disk_has_not_covered_another_s_full_queue` in `tests/connectors/test_losses_are_shown.py`.

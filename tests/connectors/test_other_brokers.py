@@ -1,6 +1,8 @@
 """Brokers that lack a feature, forget a session or fill up. A node stores every uplink, or says why not."""
 
+import asyncio
 import contextlib
+import math
 import socket
 import socketserver
 import threading
@@ -9,7 +11,7 @@ import paho.mqtt.publish
 import pytest
 from msgspec.structs import replace
 
-from soundfix.connectors import mqtt, mqtt_breaks, mqtt_link
+from soundfix.connectors import mqtt, mqtt_breaks, mqtt_link, mqtt_window
 from soundfix.connectors.mqtt import Place
 from tests.support.connectors.tools import Server
 from tests.support.connectors.uplinks import (
@@ -191,3 +193,48 @@ def test_without_a_spare_connection_a_broker_with_room_still_keeps_the_second_co
         assert link.num_acknowledged == 1
     with Node(tmp_path / "new", **given) as node:
         wait_for(lambda: len(stored(node)) == 59)
+
+
+def test_an_uplink_that_comes_just_after_a_trial_does_not_cost_the_broker_all_its_copies(
+    broker, tmp_path, monkeypatch, no_spare
+):
+    monkeypatch.setattr(mqtt, "_SPARE_OPENS_S", 0)
+    monkeypatch.setattr(mqtt_window, "_ANSWER_S", math.inf)
+    with Node(tmp_path, brokers=[broker.settings("chirpstack")], place=Place(0, 3, 3)) as node:
+        until_connected(node)
+        monkeypatch.setattr(node.service, "submit", refuse)
+        publish(broker, range(60))
+        (link,) = node.radios._subscriptions[0]._connection.working
+        wait_for(lambda: link.num_acknowledged)
+        publish(broker, [60])
+        wait_for(lambda: link.num_acknowledged > 1)
+        assert link.num_acknowledged == 3
+
+
+def test_a_dead_node_s_uplinks_are_not_counted_into_the_window_of_the_node_that_collects_them(
+    broker, tmp_path, monkeypatch, no_spare
+):
+    """A node that overrated its window would never find it full, and the broker would send it no more."""
+    monkeypatch.setattr(mqtt, "_MAX_UNACKNOWLEDGED", 10)
+    monkeypatch.setattr(mqtt_window, "_MOST_PATIENCE_S", 0.5)
+    settings = broker.settings("chirpstack")
+    for name in ("n1", "n2"):
+        (tmp_path / name).mkdir()
+    with Node(tmp_path / "n2", brokers=[settings], name="n2", place=Place(1, 3, 3)) as dead:
+        until_connected(dead)
+    publish(broker, range(10))
+    with Node(tmp_path / "n1", brokers=[settings], place=Place(0, 3, 3)) as node:
+        until_connected(node)
+        (own,) = node.radios._subscriptions
+        with monkeypatch.context() as outage:
+            outage.setattr(node.service, "submit", refuse)
+            outage.setattr(own._connection, "ask_for_spare", lambda: True)
+            collecting = asyncio.run_coroutine_threadsafe(own.wind_up("n2", own.session), node._loop)
+            wait_for(lambda: metric(node, "held_reports") == 10)
+            publish(broker, range(10, 20))
+            wait_for(lambda: metric(node, "held_reports") == 20)
+        assert collecting.result()
+        wait_for(lambda: metric(node, "held_reports") == 0)
+        monkeypatch.setattr(node.service, "submit", refuse)
+        publish(broker, range(20, 50))
+        wait_for(lambda: metric(node, "held_reports") == 30)

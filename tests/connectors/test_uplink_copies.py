@@ -20,6 +20,7 @@ from soundfix.store.uplink_file import Uplink, UplinkFile
 from soundfix.web.radios import _Waiter
 from tests.support.cluster.logs import within_deadline
 from tests.support.connectors.uplinks import frame
+from tests.support.open_bugs import open_bug
 
 
 class Network:
@@ -54,7 +55,7 @@ class Network:
         return found
 
 
-def check(folder, count, test):
+def check(folder, count, test, num_replicas=None):
     async def run():
         network, nodes = Network(folder), [SimpleNamespace(name=f"n{n + 1}") for n in range(count)]
         async with contextlib.AsyncExitStack() as stack:
@@ -62,7 +63,8 @@ def check(folder, count, test):
                 (folder / name).mkdir()
                 network.uplinks[name] = uplinks = Uplinks(folder / name, {}, CollectorRegistry())
                 uplinks.hold.note_clock(hold.uptime_zero_s())  # It was in service before the outage.
-                network.holders[name] = Holders(SimpleNamespace(nodes=nodes, replicas=nodes), name, network)
+                settings = SimpleNamespace(nodes=nodes, replicas=nodes[:num_replicas])
+                network.holders[name] = Holders(settings, name, network)
                 await stack.enter_async_context(uplinks.hold.running())
                 await stack.enter_async_context(running(exchange_uplinks(uplinks, network.holders[name])))
             await test(network, Uplink("", "a1", frame(1)))
@@ -119,3 +121,15 @@ def test_an_uplink_that_got_too_few_copies_gets_more_as_nodes_return(tmp_path, m
 
     monkeypatch.setattr(holders, "_LOOK_AGAIN_S", 0.1)
     check(tmp_path, 5, test)
+
+
+@open_bug("journal/bugs/cut-off-pair-acknowledges.md")
+def test_two_nodes_that_reach_no_replica_leave_a_copy_with_the_broker(tmp_path):
+    async def test(network, uplink):
+        network.down, uplinks = {"n1", "n2", "n3"}, network.uplinks["n4"]
+        uplinks.hold.has_peers = True
+        held = uplinks.take(Arrival(uplink, time.monotonic()), Sender())
+        await uplinks.hold.until(lambda: held.safe and not uplinks.hold.uncopied)
+        assert not uplinks.hold.needs_no_copy(held), "the broker is told that it may forget the uplink"
+
+    check(tmp_path, 5, test, num_replicas=3)

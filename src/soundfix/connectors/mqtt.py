@@ -204,7 +204,7 @@ class Subscription:
                     self._uplinks.faults.note(taker._sender.name, array, cause)
                 if message.packet_id:
                     self._owed.append((held, message))
-                    message.link.window.note_message(len(self._owed), time.monotonic())
+                    message.link.window.note_message(time.monotonic())
                     self._is_owing.set()
                 if not (count := (count + 1) % _SLICE_MESSAGES):
                     await asyncio.sleep(0)
@@ -253,7 +253,8 @@ class Subscription:
             while self._owed and self._is_next(hold.needs_no_copy):
                 due.append(self._owed.popleft()[1])
             for link, messages in itertools.groupby(due, lambda message: message.link):
-                link.acknowledge(messages)
+                link.acknowledge(own := list(messages))
+                link.window.note_acknowledged(len(own))
             if not self._owed:
                 self._is_owing.clear()
             elif withholds:
@@ -261,7 +262,7 @@ class Subscription:
 
     def _release(self) -> list[Message]:
         """Return the messages that must be acknowledged from one disk, for the broker to send any more."""
-        count = self._owed[0][1].link.window.release(len(self._owed), time.monotonic())
+        count = self._owed[0][1].link.window.release(time.monotonic())
         released: list[Message] = []
         while len(released) < count and self._is_next(self._uplinks.hold.may_confirm):
             released.append(self._owed.popleft()[1])

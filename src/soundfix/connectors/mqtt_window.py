@@ -3,7 +3,8 @@
 A node that reaches no other withholds acknowledgements, so that the broker keeps a second copy. But once the
 window is full the broker sends nothing more, and soon drops what its queue cannot hold. No broker says how
 large its window is, and a full one looks like a quiet forest. So after an unusual silence the node
-acknowledges one message. If another comes at once, the broker was waiting for room.
+acknowledges one message. If another comes at once, the broker may have been waiting for room. Or that may be
+chance, so the node tries again with twice as many, for as long as just so many come.
 """
 
 import math
@@ -20,26 +21,35 @@ class Window:
 
     def __init__(self) -> None:
         self._arrivals_s = deque[float](maxlen=_RATE_MESSAGES + 1)
-        self._most_owed = 0
-        """The window holds at least so many."""
-        self._tried_s = -math.inf
-        self._is_full = False
+        self._num_owed = self._most_owed = 0
+        """So many messages await an acknowledgement, and the window holds at least the second number."""
+        self._tried_s, self._num_tried = -math.inf, 0
+        self._num_replaced = 0
+        """So many were last acknowledged as a trial, if the broker then sent just as many."""
 
-    def note_message(self, num_owed: int, now_s: float) -> None:
-        """A message has come. With it, so many await an acknowledgement."""
-        self._is_full |= num_owed == self._most_owed and now_s < self._tried_s + _ANSWER_S
-        self._is_full &= num_owed <= self._most_owed
-        self._most_owed = max(self._most_owed, num_owed)
+    def note_message(self, now_s: float) -> None:
+        """A message has come that must be acknowledged."""
+        self._num_owed += 1
+        if self._num_owed > self._most_owed:
+            self._most_owed, self._num_replaced = self._num_owed, 0
+        elif self._num_owed == self._most_owed and now_s < self._tried_s + _ANSWER_S:
+            self._num_replaced = self._num_tried
         self._arrivals_s.append(now_s)
 
-    def release(self, num_owed: int, now_s: float) -> int:
+    def note_acknowledged(self, count: int) -> None:
+        """So many of them have been."""
+        self._num_owed -= count
+
+    def release(self, now_s: float) -> int:
         """Return how many of the withheld messages must be acknowledged now, for the broker to go on."""
-        if self._is_full:
-            return num_owed
-        if num_owed < self._most_owed or now_s < self._arrivals_s[-1] + self._patience_s():
+        if self._num_replaced >= self._most_owed:
+            return self._num_owed
+        is_due = self._num_replaced or now_s >= self._arrivals_s[-1] + self._patience_s()
+        if self._num_owed < self._most_owed or not is_due:
             return 0
-        self._tried_s = now_s
-        return 1
+        self._num_tried = min(max(2 * self._num_replaced, 1), self._num_owed)
+        self._tried_s, self._num_replaced = now_s, 0
+        return self._num_tried
 
     def _patience_s(self) -> float:
         if len(self._arrivals_s) < 2:
