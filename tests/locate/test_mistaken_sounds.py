@@ -50,6 +50,14 @@ def test_a_shot_is_located_though_its_rumble_is_reported_as_a_lasting_sound(num_
     assert all(shot_is_located(seed, num_rumbles) for seed in range(60))
 
 
+@pytest.mark.parametrize("gap_s", [-0.6, 0.6])
+def test_a_fainter_shot_that_rings_on_is_not_the_rumble_of_a_louder_one(gap_s):
+    loud, faint = hear(QUIET, 100.0, 50.0, 60.0, 14), hear(QUIET, 140.0, 20.0, 60.0 + gap_s, 14)
+    loud["level_db"], loud["duration_s"], faint["level_db"], faint["duration_s"] = 100, 0.2, 84, 1.2
+    shots = standing(play(Locator(QUIET), numbered(loud, faint)))
+    assert [each.kind for each in shots] == [GUNSHOT] * 2
+
+
 @pytest.mark.parametrize("seed", [4, 113, 353])
 def test_echoes_do_not_draw_a_whole_first_volley_aside(seed):
     rng = np.random.default_rng(seed)

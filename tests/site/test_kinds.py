@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
+from soundfix.model.measurement import Sensing
 from soundfix.model.report import OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
-from tests.support.locate.forest import hear
+from tests.support.locate.forest import changed, hear
 from tests.support.open_bugs import open_bug
 from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
 from tests.support.site.stage import GROVE, Stage, heartbeats, held_until
@@ -79,6 +80,21 @@ def test_nor_does_a_bang_that_most_arrays_hear_from_above():
     reports["doa"][:, 2] = 0.25
     reports["doa"] /= np.linalg.norm(reports["doa"], axis=1, keepdims=True)
     assert "gunshot" not in {line.kind for line in lines_of(reports)[0]}
+
+
+@open_bug("journal/bugs/near-thunder-alerts-at-flat-arrays.md")
+def test_nor_does_a_clap_over_arrays_that_give_no_elevations():
+    reports, places_m = bang(150), GROVE.placements["position_m"]
+    on_ground_m, aloft_m = (
+        np.linalg.norm(places_m[reports["array"]] - (*SPOT_M, z_m), axis=1) for z_m in (0, 120)
+    )
+    for field in ("array_time_s", "received_s"):
+        reports[field] += (aloft_m - on_ground_m) / 340
+    reports["level_db"] -= 20 * np.log10(aloft_m / on_ground_m)
+    reports["doa"][:, 2] = 0
+    reports["doa"] /= np.linalg.norm(reports["doa"], axis=1, keepdims=True)
+    flat = changed(QUIET, "placements", sensing=Sensing.AZIMUTH)
+    assert all(line.kind != "gunshot" or line.may_be for line in lines_of(reports, calibration=flat)[0])
 
 
 def test_a_label_that_names_something_else_is_never_overruled():

@@ -6,7 +6,7 @@ See journal/bugs/rumble-hides-its-shot.md.
 """
 
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.model.report import CHAINSAW_KIND
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 
 RUMBLE_S = 1.0
 """A rumble's report has a time within this of its bang's."""
@@ -16,9 +16,12 @@ _LONGER, _FAINTER_DB = 2.0, 10.0  # It is at least so many times as long as its 
 
 @kernel
 def may_be_rumble(report: Record) -> Record:
-    """Return whether a `REPORT` row is of a lasting sound that has just begun. It takes tables too."""
+    """Return whether a `REPORT` row is of a lasting sound that has just begun. It takes tables too.
+
+    What a detector calls a shot is no rumble, however long it rang. It may be a second gun's.
+    """
     is_lasting = (report["duration_s"] >= _DURATIONS_S[0]) & (report["duration_s"] <= _DURATIONS_S[1])
-    return is_lasting & (report["kind"] != CHAINSAW_KIND)
+    return is_lasting & (report["kind"] != CHAINSAW_KIND) & (report["kind"] != GUNSHOT_KIND)
 
 
 @kernel
