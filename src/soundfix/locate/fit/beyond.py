@@ -7,6 +7,7 @@ does not for lightning or a blast, whose onsets and directions are also more blu
 
 import math
 
+from soundfix.locate.associate.volleys import has_few_sounds
 from soundfix.locate.fit.ellipse import map_covariance
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import Memory, at
@@ -23,8 +24,8 @@ _VAGUENESS = (0.06, 0.13)
 _RANGE_EXCESS, _MOST_SIGMA_M = 8.0, 400.0
 # Long waves from a broad source put all the rays aside by about this angle.
 _BLUR_RAD = 0.06
-# However many they are, the slight bends of the map are magnified at a source far outside it. Its variance
-# gains this share as its nearest array goes from the one number of half ranges to the other.
+# However many they are, the slight bends of a quiet site's map are magnified at a source far outside it. Its
+# variance gains this share as its nearest array goes from the one number of half ranges to the other.
 _OUTSIDE_EXCESS, _OUTSIDE_HALF_RANGES = 0.8, (0.8, 1.3)
 
 
@@ -36,7 +37,8 @@ def allow_for_distance(
     count, east, north, range_m = line["count"], 0.0, 0.0, 0.0
     if count > _FEW:
         usual_m = scene.laws["half_range_m"][line["family"]]
-        factor = 1 + _OUTSIDE_EXCESS * ramp(line["nearest_m"] / usual_m, _OUTSIDE_HALF_RANGES)
+        excess = _OUTSIDE_EXCESS if has_few_sounds(scene) else 0.0
+        factor = 1 + excess * ramp(line["nearest_m"] / usual_m, _OUTSIDE_HALF_RANGES)
         return factor * covariance[0], factor * covariance[1], factor * covariance[2]
     for k in range(count):
         heard = at(memory.heard, line["members"][k])
