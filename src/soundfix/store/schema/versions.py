@@ -12,6 +12,7 @@
 In format 6, reports that are given back keep their first receipts, and changes of ties their first times.
 Revocations, retention limits and restores record when they were made. Batches say when they closed, a mark
 names its author's token, and a tool's place says whether it has still to look for sounds that ties moved.
+A checkpoint keeps its debts and its suspects as ranges, and replicas share their certificates.
 A token records when each of its limits was set, and its former limits to arrays are kept.
 
 Releases do not run side by side. Every entry of the log and every archive names its format, and a release
