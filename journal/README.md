@@ -32,11 +32,13 @@ index, which begins with those that are open.
 - [A delay for each link](a-delay-for-each-link.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
+- [A quiet reserve](a-quiet-reserve.md)
 - [A second map: what may end a frame](a-second-map.md)
 - [The cost of a settled calibrator](a-settled-calibrator.md)
 - [A district that shifts among detectors that are often dead](a-shift-among-deaf-detectors.md)
 - [A sleeping calibrator](a-sleeping-calibrator.md)
 - [A district's slight step shows only at its edge](a-step-that-shows-at-its-edge.md)
+- [What waits has an age](ages-of-waiting-work.md)
 - [Ages that nothing has checked](ages-that-nothing-has-checked.md)
 - [An idle site, and the price of an entry](an-idle-site.md)
 - [One arbiter that knows events by their reports](arbiter-and-backfill.md)
@@ -48,6 +50,7 @@ index, which begins with those that are open.
 - [Planning parts, and placing seats](balancing.md)
 - [Batching: the log's cost is its number of entries](batching.md)
 - [The binary report](binary-report.md)
+- [Clients that are behind](catching-up.md)
 - [Existing tests that were changed for 0.6.0](changed-tests-0.6.0.md)
 - [Existing tests that were changed for the estimator and the faster data plane](changed-tests-0.8.0.md)
 - [Existing tests that were changed for 0.5.0](changed-tests.md)
@@ -69,6 +72,8 @@ index, which begins with those that are open.
 - [Locating on other machines](crews.md)
 - [Ghosts in camps and among saws](crowds-and-vague-runs.md)
 - [Cutting a site into districts with no geography](cutting-districts.md)
+- [The backfill's debts as ranges](debts-as-ranges.md)
+- [Deciding a sound's kind](deciding-a-sounds-kind.md)
 - [How long to wait after the third report](deciding-sooner.md)
 - [Delivering alerts, and holding uplinks](delivery.md)
 - [From audio to reports](detector.md)
@@ -77,7 +82,9 @@ index, which begins with those that are open.
 - [Calibrating by district, and stitching maps and time](districts.md)
 - [Locating by a draft while the first map waits](drafts.md)
 - [Figures of earlier releases](earlier-figures.md)
+- [What `calibrated` rests on](earning-calibrated.md)
 - [Ellipses that hold](ellipses.md)
+- [Encrypting a stored backup's secrets](encrypting-backups.md)
 - [Ended placements, and the ties that belong to them](ended-placements.md)
 - [Storing and reading calibration by district](epochs-by-district.md)
 - [Where an untied fix's error and area come from](error-account.md)
@@ -87,15 +94,16 @@ index, which begins with those that are open.
 - [Saying `healthy` and `calibrated` only on evidence](evidence-for-states.md)
 - [Evidence that can be checked without the site](evidence.md)
 - [Fanning the feed out](fan-out.md)
-- [Clients that are behind](catching-up.md)
 - [An independent check of the promises](fault-check.md)
 - [Figures that the manual no longer lists](figures-of-components.md)
 - [The first start, and compiling only what has changed](first-start.md)
 - [Honest ellipses on a slow, growing map](frontier-ellipses.md)
+- [Giving a history back whole](giving-back-whole.md)
 - [Growing the map: from linked fragments to one frame](growing-the-map.md)
 - [Guarded records: tokens and repeats are judged in the ledger](guarded-records.md)
 - [Holding uplinks on the node's disk](held-uplinks.md)
 - [Hills where no array stands](hills.md)
+- [A fault of many arrays must beat every innocent reading](innocent-readings.md)
 - [Joining two parts across a thin strip](joining-across-a-strip.md)
 - [The ladder of sizes](ladder.md)
 - [Running saws and engines](lasting-sources.md)
@@ -121,7 +129,6 @@ index, which begins with those that are open.
 - [One estimator for the map from ties](one-estimator.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One frame through a busy spell](one-frame.md)
-- [What `calibrated` rests on](earning-calibrated.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)
 - [One measurement model, and flat arrays](one-measurement-model.md)
@@ -139,6 +146,7 @@ index, which begins with those that are open.
 - [Pages that agree with one another](pinned-pages.md)
 - [Planning a site from its boundary](planning.md)
 - [Parts of a site that stayed out of use](pockets-and-false-overlaps.md)
+- [When a copy counts](proving-a-copy.md)
 - [Weeks of a quiet forest with over 5% misses](quiet-misses.md)
 - [Making quiet time cheap](quiet-time.md)
 - [Two real data sets](real-recordings.md)
@@ -160,16 +168,17 @@ index, which begins with those that are open.
 - [The archive as segments](segments.md)
 - [Sets of ties that many crews edit](sets-of-ties.md)
 - [Shipping compiled code](shipping-compiled-code.md)
+- [Shots beyond the rim](shots-beyond-the-rim.md)
 - [Telling of a shot that nothing can locate](shots-with-no-position.md)
 - [A simulator that the estimator cannot flatter](simulator.md)
 - [Aircraft and lightning: the last stray lines](sky.md)
 - [Nobody waits for a slow machine](slow-machines.md)
-- [A quiet reserve](a-quiet-reserve.md)
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
 - [Whether a site's memory levels off](soak.md)
 - [Solving the stretch round a step again](solving-a-stretch-again.md)
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
 - [The ellipses of birds' songs](songs.md)
+- [A spare takes a dead replica's place](spares.md)
 - [Standbys: a majority stays hot](standbys.md)
 - [Starting a busy site from its fixes, and handing the map back](starting-a-busy-site-from-fixes.md)
 - [Starting from a survey, and real shots through the front door](starting-from-a-survey.md)
@@ -178,16 +187,16 @@ index, which begins with those that are open.
 - [Finding a step of some clocks by its twin sounds](steps-found-by-twins.md)
 - [Splitting a solve into regions, and stitching them](stitching.md)
 - [The store: one log of opaque records, on etcd](store.md)
+- [Scheduled backups](stored-backups.md)
 - [Stragglers: a second look that costs little](stragglers.md)
 - [Sweeping the past once](sweeping-the-past-once.md)
 - [Alerts to real TAK servers](tak-servers.md)
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
 - [Taking a silent replica's vote](taking-a-silent-vote.md)
-- [A spare takes a dead replica's place](spares.md)
-- [Scheduled backups](stored-backups.md)
 - [Telling a gun from a crow](telling-a-gun-from-a-crow.md)
 - [Waking a ranger, and telling of problems](telling-people.md)
 - [What a report costs, against the roofline](the-cost-of-a-report.md)
+- [A gate on new worlds](the-gate.md)
 - [The last account: a line for whatever four arrays heard](the-last-account.md)
 - [The log on twenty nodes](the-log-on-twenty-nodes.md)
 - [The real Earth](the-real-earth.md)

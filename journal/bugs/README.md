@@ -19,7 +19,7 @@ has the limits of the design, of which some are here too because they have such 
 | On a slow radio, a step forward of all clocks by a second or two [takes a minute or more to find](staggered-steps-stay-doubled.md). Sounds are dated late until then, within their bounds. | `calibrate/test_steps_on_a_slow_radio.py::test_a_step_forward_of_all_clocks_is_found_within_a_minute` |
 | If many of a site's links are many seconds slower from the start, or turn so during quiet weeks, and state no ages, each part [locates its own copy](../a-delay-for-each-link.md) of a sound until one or two hundred shots have joined them. The slow part dates its copies late until then. If under a quarter of the arrays are on the fast link, they stay out of use, and all times stay late. Those lines say `steady_link_assumed`. | `calibrate/test_unequal_links.py::test_a_fifth_of_the_arrays_that_are_alone_on_the_fast_link_come_into_use` |
 | At peak, about one first line in 29,000 is made of one report each from three simultaneous shots, and as few mix two. They are retracted or corrected within seconds. | `locate/test_rivals.py::test_one_report_each_of_three_shots_never_makes_a_line`<br>`locate/test_close_shots.py::test_both_shots_of_a_pair_stand`<br>`site/test_any_order_rare_worlds.py::test_no_line_is_made_of_two_shots_while_clocks_are_rough_after_a_reboot` |
-| If a run of a survey's names has slipped a row, the first one to three shots there may be hundreds of metres out until they are [located again](../../docs/internals/map-from-ties.md#faults). Those lines say `unconfirmed`. A slip by two rows can pass for one, and along a single line of arrays no slip is mended this way. There, shots can miss until sounds have refuted two ties at the slip's end. Rightly tied arrays beyond the run [may be set aside](right-neighbours-set-aside.md) until a shot falls among them or the file is corrected. | `calibrate/test_slips.py::test_the_first_sounds_are_not_put_where_slipped_rows_happen_to_fit_them`<br>`calibrate/test_tie_matching.py::test_right_arrays_beyond_a_slipped_run_stay_in_use`<br>`calibrate/test_tie_matching.py::test_no_array_stays_in_use_at_a_slipped_tie_along_a_line` |
+| If a run of a survey's names has slipped a row, the first one to four shots there may be hundreds of metres out until they are [located again](../../docs/internals/map-from-ties.md#faults). Those lines say `unconfirmed`. A slip by two rows can pass for one, and along a single line of arrays no slip is mended this way. There, shots can miss until sounds have refuted two ties at the slip's end. Rightly tied arrays beyond the run [may be set aside](right-neighbours-set-aside.md) until a shot falls among them or the file is corrected. | `calibrate/test_slips.py::test_the_first_sounds_are_not_put_where_slipped_rows_happen_to_fit_them`<br>`calibrate/test_tie_matching.py::test_right_arrays_beyond_a_slipped_run_stay_in_use`<br>`calibrate/test_tie_matching.py::test_no_array_stays_in_use_at_a_slipped_tie_along_a_line` |
 | If a group of adjoining ties shares an offset, shots can miss until three to seven have been heard across its border. An offset of 35 m left up to 3 misses in 12 shots on 36 arrays. Offsets of 70 to 98 m left 8 to 27 misses on sites of 216 to 240 arrays. | `calibrate/test_seams.py::test_ellipses_cover_a_slight_shared_offset_from_the_first_shots` |
 | If arrays change spots with no new ties, the first lines among them may be hundreds of metres out. If they rebooted and took each other's spots, about four shots put them back. Those on new spots return one by one, and a third may stay in use at wrong places for the first four shots. They say `unconfirmed`. Ellipses there are up to 520 m until each has fitted about seven sounds, and a second or third shot can still miss by up to 280 m. Such an array [stays `calibrated`](../earning-calibrated.md) until shots speak against it, which takes one to six if it rebooted, and can take over twelve if it did not. | `calibrate/test_tied_mending.py::test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again` |
 | On a map from ties, if the radio's delay grows by over a second a kilometre, the site's first shot or two may be up to 200 m out, and up to 55 m outside their ellipses. Most are corrected within seconds, or after later shots. | `calibrate/test_tied_shared_errors.py::test_the_very_first_shot_holds_where_lags_grow_faster_still` |
@@ -58,6 +58,16 @@ has the limits of the design, of which some are here too because they have such 
 | A frame of under 25 arrays can be up to 3% too small or large, and its ellipses miss more often. | None. It was seen in runs of many hours. Ten small frames of plain physics were within 0.7%. |
 | With a few sounds a day and no ties, an event's `time` can be a second out, and up to 2% of sounds may stay published twice. | None. It takes weeks of such a site, which `bench.slow_sites` plays as `daily`. |
 | Where reports have no level or duration, about one line in ten of lightning that strikes the ground can miss by tens of metres. | `locate/test_sky.py::test_the_ellipse_of_a_stroke_on_the_ground_holds_its_channel_with_no_levels` |
+| Thunder 100 to 500 m above arrays that give no elevations [alerts as a gunshot](near-thunder-alerts-at-flat-arrays.md), eight times in ten. With elevations it does two times in ten. Release 0.8.0 did not have this. | `site/test_kinds.py::test_nor_does_a_clap_over_arrays_that_give_no_elevations` |
+| If all arrays overstate their levels, loud sounds of other kinds alert as shots. On a still night 2, 5 and 38 of 81 did, with levels 0, 10 and 20 dB too high. | None. Those reports are the same as a louder sound's. |
+| A cliff's echo of a loud shot can open an incident of its own, more often than in release 0.8.0: 12 shots gave 27 incidents for 17. Far thunder that every array calls a shot alerted 4 times in 15, for once. | None. Each was seen on one seed. |
+| An engine that arrays call `gunshot`, and report together once a minute, [opens an incident each minute](long-engine-alerts-every-minute.md). | `site/test_kinds.py::test_nor_is_it_a_shot_a_minute_if_its_arrays_call_it_a_gunshot` |
+| On a quiet forest that grows in districts, [just over 5% of ellipses miss](growing-forest-misses.md). | `districts/test_changing_plans.py::test_at_most_one_in_twenty_of_a_growing_forest_s_ellipses_misses` |
+| A report that both a replaced history and the recovered site received keeps the site's time of receipt, so a withdrawal that begins between the two covers it. | `cluster/test_giving_back.py::test_a_report_that_both_histories_received_goes_by_the_earlier_receipt` |
+| If a revoked admin's token issues a device token on cut-off replicas, and revokes it there again, that token's given-back reports count. | `cluster/test_given_tokens.py::test_a_revoked_admin_s_token_brings_only_withdrawn_reports_though_it_is_revoked_too` |
+| After a pause, 96 arrays of a province were once taken off a true map as `doubled`. | None. It was seen once on six machines, and is not traced. |
+| A test sound whose reports came late, and which is never located, reads as not used. | `web/test_map_page_crew_links.py::test_a_test_sound_whose_reports_came_late_is_not_called_unused` |
+| No problem names tied arrays that have never reported, or says why a first map is overdue. The page says both. | `web/test_map_page_crew_links.py::test_a_tied_array_that_has_never_reported_is_named_by_the_site_s_problems` |
 
 ### Lost data
 
@@ -67,10 +77,13 @@ has the limits of the design, of which some are here too because they have such 
 | A replica that is [resumed from a snapshot of its memory](r5-r6-an-old-copy-that-votes.md) votes with an old log. If the only newer disk is away then, acknowledged reports are lost. | `cluster/test_voter.py::test_a_resumed_snapshot_loses_nothing_though_the_only_newer_disk_is_away` |
 | If a replica goes back to a disk snapshot from before `recover --without` began a new log, it can resume the replaced history with the replica that was given up. They then serve without the later reports [until the third replica returns](../one-command.md#an-old-disk-after-a-new-log), since they cannot tell that from a power cut. After the recovery that it names, the site has all that either history confirmed. | None. The two give the same input. `cluster/test_one_command.py::test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_and_nothing_is_lost` passes. |
 | An uplink at MQTT's QoS 0 [is lost](../../docs/radios.md#when-an-uplink-can-be-lost) if its connection is dead, or stalls for three minutes. | `connectors/test_losses_are_shown.py::test_an_uplink_at_qos_0_outlasts_a_break_of_every_subscription` |
-| Replicas that still run behind a broken link, after the site was recovered without them, serve until they reach one of its nodes. They then [give back](../../docs/operations.md#what-a-replaced-history-gives-back) what they confirmed. Their change of the retention limit goes unnoticed if the site has changed it more often since. | `cluster/test_replaced_changes.py::test_a_longer_limit_is_made_or_shown_though_the_site_has_changed_its_own_more_often` |
+| Replicas that still run behind a broken link, after the site was recovered without them, serve until they reach one of its nodes. They then [give back](../../docs/operations.md#what-a-replaced-history-gives-back) what they confirmed. | None. Until then they cannot tell that from the others' failure. |
 | While a node reaches no other, the uplinks that only it got, by webhook or at QoS 0, are on its disk alone. | `connectors/test_losses_are_shown.py::test_a_held_uplink_outlasts_the_only_disk_that_has_it` |
 | A request that failed as its node died can [take effect when that node returns](returning-node-destroys-records.md), unless a later one has overtaken it. | None. The node cannot know that it did not confirm that request, and dropping a confirmed one would lose data. |
 | An update can replace an edit that a ranger saved a moment earlier in [EarthRanger](../../docs/ranger-tools.md#earthranger), and an edit of soundfix's marker in [TAK](../../docs/ranger-tools.md#tak) that was not shared, or whose server keeps no history. | `connectors/test_rangers_work_stands.py::test_a_location_that_is_set_between_a_look_and_an_edit_stays` |
+| Two nodes that are cut off together [acknowledge the uplinks of the first 20 s](cut-off-pair-acknowledges.md), which are lost if both machines are. | `connectors/test_uplink_copies.py::test_two_nodes_that_reach_no_replica_leave_a_copy_with_the_broker` |
+| Under MQTT 3.1.1, uplinks that a broker's full queue dropped go unreported. | `connectors/test_full_queue_after_a_power_cut.py::test_a_full_queue_is_known_even_if_the_broker_sends_it_twenty_at_a_time` |
+| Decay in a long stored history is unseen until that piece's turn to be read back, which can be a hundred backups later. | None. Reading it all each time would download all of history each day. |
 
 ### Sounds that are missed or mistaken
 
@@ -86,13 +99,12 @@ has the limits of the design, of which some are here too because they have such 
 | In a backlog, a step of some clocks that is as long as a volley's gaps can add a shot to that volley. | `site/test_copies.py::test_a_step_that_is_as_long_as_a_volley_s_gaps_adds_no_shot_to_it` |
 | In a quiet forest, a queued sound from arrays that have all rebooted can get a wrong `time`. So can the first sound after all clocks step back. Their bounds hold the true time. | `calibrate/test_lone_sounds.py::test_the_first_sound_after_a_step_is_read_rightly_and_so_is_the_past`<br>`calibrate/test_lone_sounds.py::test_a_queued_sound_from_arrays_that_have_rebooted_keeps_its_time` |
 | A quiet site whose clocks all run [0.5% fast](fast-sample-clock-loses-shots.md) locates almost nothing. A rate that is within 700 ppm works. | `calibrate/test_time_slots.py::test_a_shot_is_located_although_every_clock_runs_half_a_percent_fast` |
-| On a quiet site, a bang that cannot be located, and that a quarter of the arrays of a 2.5 km square call neither a shot nor a saw, passes for a peal. The real shots of the next ten minutes then say that they may be thunder. Their alerts do not wait. | `site/test_doubts.py::test_nor_is_a_bang_that_cannot_be_located` |
+| On a quiet site, a bang that cannot be located, and that a quarter of the arrays of a 2.5 km square call neither a shot nor a saw, passes for a peal if those arrays have no places or give no levels. The real shots of the next ten minutes then say that they may be thunder. Their alerts do not wait. | `site/test_doubts.py::test_nor_is_a_bang_that_cannot_be_located` |
 | On a quiet site whose arrays have few headings yet, a rifle's cracks pull about one fix in 40 out of its ellipse. | None |
 | A thin dawn chorus on a new quiet site now and then gives a line of kind `other`, with no doubt and no alert. Those that a second look finds say that they may be noise. | `site/test_quiet_conditions.py::test_a_hard_first_day_keeps_every_limit` |
 | On a busy site, a shot that cannot be located may get no `delayed` line while other shots are located within 2 km of its arrays, or anywhere if the map has not placed those. That is the rule where they are over 40. | `site/test_shots_among_many.py::test_it_gets_a_delayed_line` |
 | On a new quiet site, saws within about 250 m of each other can share lines that lie between them. Most of those say `several`. | None |
 | On a new quiet site, a shot that is [fired while a saw runs](running-saw-hides-a-shot.md) may get only a `delayed` line. With no map, about one in 50 gets no line, as when only four or five arrays hear it, or it is fired beside the saw itself. Detectors that often call a saw a shot give up to one saw in three a false `delayed` gunshot, if their directions are poor. | `site/test_shot_beside_saw.py::test_a_faint_shot_at_the_saw_itself_gets_a_line`<br>`site/test_shot_beside_saw.py::test_each_shot_gets_a_line_among_more_reports_of_saws_than_a_quiet_site_has` |
-| `soundfix detect` also reports a shot's rumble as a lasting sound, if that goes on for a second. Those reports can take the places of the shot's own, which is then `other` or is lost, and alerts nobody. That happened to 2 to 5% of such shots in test worlds, and to one of 20 rendered forest clips. Dropping those reports in a replay won that shot, but lost two others. | `locate/test_mistaken_sounds.py::test_a_shot_is_located_though_its_rumble_is_reported_as_a_lasting_sound` |
 | On a tied map that has heard only a few shots, up to about 4% of [a saw's lines](saw-timers-pass-for-bangs.md) miss. | None |
 | On a new quiet site, [automatic fire](automatic-fire-drowns-itself.md) gives positions for anything from one of its rounds to all, with ellipses of 60 to 290 m. The other rounds share one `delayed` event, but about one round in 40 is in no line of its own, and for one in 200 its burst has too few events and no `delayed` one. Up to one shot in 25 is doubled if fire by hand is as quick. A burst of 30 rounds takes the locator about 6 s. About one burst in 30 gets only a `delayed` line, and two such can degrade a right map. | `locate/test_rapid_fire.py::test_so_has_each_of_a_faster_burst` |
 | On a quiet site whose detectors are deaf for a second after a report, about one shot in ten of a [quick volley](deaf-volley-is-merged.md) gets no position, and one in 25 no line. Before those arrays have shared another sound, two of its shots may also be merged. | `site/test_deaf_volleys.py::test_two_shots_stay_two`<br>`site/test_deaf_volleys.py::test_a_shot_that_only_the_far_arrays_were_awake_for_is_located` |
@@ -147,6 +159,10 @@ has the limits of the design, of which some are here too because they have such 
 | If a replica dies in a power cut, or under ten minutes before one, the others wait for it or for [one command](../../docs/operations.md#failures-that-need-a-person). | None |
 | A replica that has restarted, or was away for ten minutes, has no vote for a second or two after its return. If another of three dies for good before that, the site needs `recover --without`, and the feed's numbers jump. With one of five replicas paused, another takes 10 to 20 s to regain its vote. | `cluster/test_open_waits.py::test_one_of_three_replicas_keeps_its_vote_through_a_restart`<br>`cluster/test_members.py::test_a_replica_regains_its_vote_without_waiting_for_a_silent_one` |
 | With one slow disk and another of three nodes down, etcd holds an election now and then. | `cluster/test_slow_links_and_disks.py::test_a_site_runs_steadily_with_one_slow_disk_and_another_node_down` |
+| Beside busy cores, all of a machine's backfills and districts share one processor. So an outage's sounds, or [a backlog while parts move](moving-parts-hold-up-backlog.md), can wait for minutes while other processors are idle. `status` shows the backlog. | `cluster/test_idle_processors.py::test_the_background_gets_the_processors_that_live_work_leaves_idle` |
+| A single node stops, and asks for a restore, if locating or calibration needs a segment that is past rebuilding. | `cluster/test_spare.py::test_a_single_node_goes_on_though_a_lost_segment_has_reports_that_it_has_yet_to_judge` |
+| Resuming feed clients share no work if their filters all differ or their tokens have sections, so a large crowd of them may stay behind. That is listed as a problem. | None. It was found by reading, and takes a thousand clients. |
+| On full cores, new ties wait 8 to 18 s behind the estimator, and shots meanwhile go by the old ones. | None. It takes a full machine. |
 
 ### Size and cost
 
@@ -169,12 +185,16 @@ has the limits of the design, of which some are here too because they have such 
 | A quiet day of 60 arrays takes 20 s to replay if the site has no ties. | None |
 | A quiet day of 300 arrays takes 24 s to replay, and one of 60 arrays 33 s if each sends 500 false reports. | None |
 | The archive writes 2.8 times what it keeps. Until an upgraded one is converted, a search that finds little is ten times as slow. | None |
+| After a power cut, one node of a province can take most districts, and keep them. One late peer also cuts every node's intake of a backlog a hundredfold. | None. It takes six machines. |
 
 ### Exposure
 
 | What happens | Expected failure |
 |---|---|
 | Node certificates never expire. A location's `heard_by` shows viewers where arrays are dense. | `cluster/test_site_files.py::test_a_stolen_key_of_a_node_lapses_within_ten_years`<br>`web/test_what_viewers_see.py::test_a_viewer_cannot_tell_where_arrays_are_dense` |
+| A node that is cut off answers `/v1/nodes` and `/metrics` to a token that has been revoked meanwhile. Refusing every token would blind monitoring in an outage. | `cluster/test_guarded_writes.py::test_a_node_that_cannot_learn_of_a_revocation_does_not_answer_its_token` |
+| A section's token sees the kind, region and marks of sounds on an untied map, though not their positions. | None. No section is known for such a sound. |
+| Restoring a backup file with no surviving disk brings back an evidence key that was replaced since. | None. Nothing that survives knows of the replacement. |
 
 ## Records of bugs
 
@@ -182,7 +202,6 @@ Most of these are fixed. Each has the cause, and how it was found.
 
 - [On five replicas, a disk from a moment with three voters could be elected by one other](a-disk-that-counts-three-voters.md)
 - [A restore that never went into service rolled the site back later](abandoned-restore-rolls-site-back.md)
-- [An array that reports only noise got a place](noise-is-placed.md)
 - [After a kind was added to a table, new ties sent that kind's history](added-kind-sends-history.md)
 - [Ages were lost on reports that were stored after a live one](ages-behind-a-live-report.md)
 - [A second shot's alert had the opening's revision](alert-revision-repeats.md)
@@ -204,11 +223,15 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [After a reboot, a backlog waited for some other sound](backlog-waits-after-reboot.md)
 - [A backup took a history that had been replaced](backup-copies-replaced-history.md)
 - [A backup of a ready node lacked acknowledged reports](backup-misses-acknowledged.md)
+- [On the way from three nodes to one, a backup of a replica that was behind passed for whole](backup-of-a-lone-replica-passes.md)
 - [A backup of the folder above a replica's data passed for whole](backup-of-data-folder-is-stale.md)
 - [A backup of a stopped replica was stale](backup-of-stopped-replica-is-stale.md)
 - [A backup left out uplinks that had been confirmed](backup-omits-confirmed-uplinks.md)
 - [`backup` gave a false reason for refusing an older node](backup-refuses-old-node.md)
 - [A backup made a starting node exit](backup-stops-starting-node.md)
+- [A backup took replicas that spares had replaced for a majority](backup-trusts-replaced-replicas.md)
+- [Scheduled backups uploaded the site's secrets unencrypted](backups-carry-secrets-in-the-clear.md)
+- [Backups that were known to be damaged displaced the sound ones](bad-backup-prunes-the-good.md)
 - [An uplink that sent batches passed for a step](batched-uplink-passes-for-step.md)
 - [A `bbox` search dropped a sound whose frame had strayed and come back](bbox-drops-sound-of-strayed-frame.md)
 - [A bend of the map was taken for an array's turn](bend-taken-for-a-turn.md)
@@ -228,6 +251,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Cancelling a withdrawal of old reports brought back only some shots](cancel-loses-old-sounds.md)
 - [Cancelling a withdrawal did not bring back the places that it took](cancelled-withdrawal-loses-map.md)
 - [A cancelled withdrawal made the next one retract good shots](cancelled-withdrawal-still-bites.md)
+- [With `max_mbit_s`, one passing fault failed a backup](capped-upload-is-never-retried.md)
 - [Arrays that were carried off and rebooted put shots at their old site](carried-off-and-rebooted.md)
 - [A feed that was catching up was never told of a new mark](catching-up-feed-misses-marks.md)
 - [A chain of backups in which a name recurred could not be restored](chain-of-backups-cannot-be-restored.md)
@@ -239,6 +263,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A thin chorus taught a new map false headings](chorus-teaches-headings.md)
 - [A reader of a growing chunk got some lines twice](chunk-gives-lines-twice.md)
 - [A node claimed a seat from a stale reading](claims-from-a-stale-reading.md)
+- [On a clear day, alerts and evidence spoke of a storm](clear-day-alerts-say-thunder.md)
 - [Cleared ties left wrong positions in the tools](cleared-ties-stay-in-tools.md)
 - [The Python client could miss lines just after its feed had opened](client-gap-before-its-first-cursor.md)
 - [A map from sounds misdated held reports that stated their ages](clipped-ages-on-a-map-from-sounds.md)
@@ -247,6 +272,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A first backlog from clocks that start at 1970 made no map](cold-backlog-of-unset-clocks-never-calibrates.md)
 - [After a silent night the air was taken to be as well known as the evening before](cold-night-ellipses-miss.md)
 - [A congested uplink misdated nearly every shot](congested-link-misdates-shots.md)
+- [Under `deploy/compose.yml`, a node that crashed stayed down](container-outlives-its-node.md)
 - [A core died of SIGSEGV, and so did its standby](core-segfault.md)
 - [A server clock that was put forward left shots dated early for days](corrected-server-clock-not-followed.md)
 - [A file with wrong signs replaced too many ties, or its correction too few](corrected-signs-replace-the-wrong-ties.md)
@@ -255,6 +281,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A correction made again the events that rangers had deleted, and replaced their titles](correction-undoes-rangers-work.md)
 - [While a tool's queue was full, corrected ties reached none of its incidents](corrections-wait-behind-backlog.md)
 - [Corrections and retractions waited for a lull](corrections-wait-for-a-lull.md)
+- [The rule for a crashing worker missed its first crash](counters-began-at-one.md)
 - [The evidence page, `verify` and GPX left out a position's warning](court-file-omits-unconfirmed.md)
 - [On vague clocks a rifle's cracks pulled its fix aside, or made a second event](cracks-on-vague-clocks.md)
 - [A crag's echoes were published as a running saw](crag-published-as-a-saw.md)
@@ -263,6 +290,8 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A crowded region was told of as one that hears nothing](crowded-passes-for-quiet.md)
 - [The new column of a CSV export was not at the end](csv-column-is-not-at-the-end.md)
 - [A cut export passed for whole by HTTP/1.0](cut-download-passes-for-whole.md)
+- [A cut-off node acknowledged uplinks from one disk when its spare connection was refused](cut-off-node-acknowledges-alone.md)
+- [Two nodes that are cut off together acknowledge uplinks that no replica has (open)](cut-off-pair-acknowledges.md)
 - [The daily check stopped nodes for good](daily-check-stops-nodes.md)
 - [One flipped bit in the archive's first page kept a replica out for good](damage-not-recognised.md)
 - [With a damaged block on most replicas, the log was never trimmed](damaged-archives-stop-trimming.md)
@@ -270,6 +299,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A flipped bit in `uplinks.sqlite` stopped the node](damaged-hold-stops-node.md)
 - [Damage to an index hid an event from searches until the daily check](damaged-index-hides-event.md)
 - [Many dated ties that were worse than they claimed stalled the calibrator](dated-rough-ties-stall-calibrator.md)
+- [A survey in a datum with no year was stored as WGS 84](datum-with-no-year-is-read-as-wgs84.md)
 - [A withdrawal retracted a real shot if the backfill's process had ever died](dead-backfill-loses-corrected-shot.md)
 - [With a dead microphone, wrong directions had a high reliability](dead-microphone-gives-sure-wrong-bearings.md)
 - [One tool's name that could not be looked up stopped the alerts to all](dead-name-server-stops-other-tools.md)
@@ -278,6 +308,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A degraded region turned healthy at a takeover](degraded-region-healthy-at-takeover.md)
 - [A `delayed` line stood for ever while any array was late](delayed-line-never-settled.md)
 - [A restart forgot the `delayed` lines](delayed-never-resolved.md)
+- [A node whose archive was deleted showed no fault, and hid its other problems](deleted-archive-shows-no-fault.md)
 - [`--dir` lost to the variables](dir-option-loses-to-variables.md)
 - [A False that the ranger had discarded landed later, and hid a confirmed shot](discarded-false-lands-later.md)
 - [A discarded False still landed, if the Confirmed came just before the tap](discarded-false-passes-unseen-confirm.md)
@@ -297,9 +328,11 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Among walls, real onsets were taken for retriggers](echoes-taken-for-retriggers.md)
 - [Edits of the ties took away more than was meant, or refused the right tie (fixed)](edits-of-ties-took-too-much.md)
 - [Ellipses missed where sounds crowd, and the average hid it](ellipses-miss-in-crowds.md)
+- [A single node started as a new site beside its spare, and overwrote it](empty-site-overwrites-the-spare.md)
 - [A motorbike that detectors call a saw brings a false alert (open)](engine-passes-for-a-saw.md)
 - [In an upgrade from 0.4.0, one epoch had two contents](epoch-differs-by-release.md)
 - [The key that signs evidence could not be replaced](evidence-key-cannot-be-replaced.md)
+- [An expiry silenced the warning that the first device token can report for any array](expiry-hides-unlimited-token.md)
 - [An export had more incidents than the page](export-differs-from-page.md)
 - [The export of a running saw had no verdict or note](export-drops-verdict.md)
 - [`export` gave up on a search that took over 5 s](export-gives-up-on-long-search.md)
@@ -315,6 +348,8 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A restarted calibrator listed reboots that never happened](false-reboots-after-restart.md)
 - [A new array was recorded as turned, though nobody had touched it](false-turn-of-a-new-array.md)
 - [A lag that grew across the site shifted its shots (fixed but for the first)](far-radios-shift-first-shots.md)
+- [Far shots got ellipses with no width, and up to 340,000 km long](far-shots-get-ellipses-with-no-width.md)
+- [Shots from next door passed for slow links](far-shots-pass-for-slow-links.md)
 - [One tie at 0,0 crashed a surveyed site's calibrator for good](far-tie-crashes-survey.md)
 - [A withdrawal until the year 9999 crashed `withdraw` for good](far-until-breaks-withdraw.md)
 - [A backup from a machine with a fast clock could not be restored](fast-clock-backup-never-restores.md)
@@ -324,9 +359,11 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Four arrays that moved together widened every ellipse of a site](few-moved-arrays-blur-the-site.md)
 - [Two or three new ties that shared a blunder outvoted eight right ones](few-new-ties-outvote-many.md)
 - [A filtered feed missed the retraction of a line that it was sent](filter-hides-retraction.md)
+- [Filtered clients that resumed from the archive took a node to 4 GB](filtered-clients-copy-the-archive.md)
 - [A filtered feed could hold up its node for 3 s](filtered-feed-waits-for-a-segment.md)
 - [One heartbeat from an unset clock hid an outage](first-heartbeat-at-1970-hides-outage.md)
 - [A district's first map was shown while it was still bent](first-map-shown-while-bent.md)
+- [A site that could make no map said that it takes a few minutes](first-map-takes-a-few-minutes-for-ever.md)
 - [After weeks of silence a shot was published twice, or not at all](first-shot-after-silent-weeks-doubled.md)
 - [A new site's first shower made a ghost](first-shower-makes-a-ghost.md)
 - [A misplaced first volley taught false lags](first-volley-teaches-false-lags.md)
@@ -347,8 +384,17 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Ellipses of a quiet site missed throughout a gale](gale-over-a-quiet-site.md)
 - [Drizzle and several saws make ghosts on a new quiet site](ghosts-in-drizzle-and-among-saws.md)
 - [One world of islands has too many ghosts (open)](ghosts-on-islands.md)
+- [A history that was given back lost the reports which a second token had also brought](give-back-drops-second-token.md)
+- [Reports that were given back fell under a withdrawal that began after they were received](give-back-loses-first-receipt.md)
+- [A returning replica revoked a token, and then gave that token's reports back as withdrawn](give-back-revokes-first.md)
+- [A replaced history's retention limit went unnoticed if the site had changed its own more often](given-back-limit-passes-for-old.md)
+- [A given-back quota lifted a token's limit to some arrays](given-back-quota-lifts-a-limit.md)
+- [Reports that were given back brought retired arrays back into service](given-back-reports-void-a-retirement.md)
+- [After a history was given back, rangers' tools had each of its shots twice](given-back-shots-stand-twice.md)
+- [Giving a long history back grew slower with every record](giving-back-slows-as-it-goes.md)
 - [GPX was refused once a tied site's arrays were retired](gpx-refused-after-retirement.md)
 - [Gateways that fell ever further behind cost their arrays their clocks](growing-backlog-passes-for-steps.md)
+- [Over 5% of ellipses miss on a quiet forest that grows in districts](growing-forest-misses.md)
 - [After a restart, a tool for gunshots alone was sent a retraction of a live saw](gunshot-table-retracts-live-saw.md)
 - [A survey with half its names slipped a row put sounds hundreds of metres out](half-slipped-survey-guesses.md)
 - [A restore on a replica that had missed the last ties dropped that set](heeding-drops-tie-set.md)
@@ -360,6 +406,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [On a hillside, most ellipses of a map from ties missed](hillside-ellipses-miss.md)
 - [Shots from a hillside were taken for an aircraft](hillside-shots-taken-for-aircraft.md)
 - [After most replicas were lost, the hint named a command that refused](hint-names-a-refused-command.md)
+- [One hissing microphone of two made every shot `other`](hissing-microphone-turns-shots-into-other.md)
 - [Two nodes that held one uplink of a revoked token made two withdrawals](holders-race-over-a-withdrawal.md)
 - [With no fixes, 13 test sounds a km² calibrate under 90% of the arrays (explained, and open)](horn-walk-falls-short.md)
 - [Over HTTPS, a slow client's download was cut short](https-cuts-slow-answers.md)
@@ -374,6 +421,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [An interrupted restore left neither history](interrupted-restore-empties-site.md)
 - [200,000 names with no place took the core to 2.6 GB](junk-names-fill-the-core.md)
 - [A node grew as feed clients reconnected](kept-lines-pin-their-pages.md)
+- [A trial that was kept as the real site changed the evidence key in silence](kept-trial-changes-the-evidence-key.md)
 - [Keeping a trial as the real site shut out the real site's admins and rangers](kept-trial-drops-real-tokens.md)
 - [Keeping a trial as the real site undid the real site's withdrawals](kept-trial-undoes-real-withdrawals.md)
 - [A flipped bit in `epochs.key_frame` gave a wrong calibration](key-frame-bit-unseen.md)
@@ -394,6 +442,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A node that was off during an upgrade lost reports' tokens](late-old-node-forgets-tokens.md)
 - [An SMS alert that landed after its retraction stood for good](late-sms-outlives-its-retraction.md)
 - [A survey was ignored if sounds had already made a small map](late-survey-ignored.md)
+- [A later change of a token hid the limit that barred its given-back reports](later-change-hides-a-limit.md)
 - [A later clock moved good events to after their reports' receipt](later-clock-postdates-reports.md)
 - [A move that was still to come kept the map from sounds out](later-move-keeps-survey-in-force.md)
 - [The leader's wrong clock stopped all alerts](leaders-wrong-clock-stops-alerts.md)
@@ -405,16 +454,20 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [After a long outage, live alerts waited until fewer than 4,000 older ones were left](live-alerts-wait-behind-backlog.md)
 - [Live reports of a clock that was set back waited behind backlogs](live-reports-wait-for-backlog.md)
 - [One old frame made a radio server's live uplinks wait](live-uplinks-wait-for-backlog.md)
+- [One uplink after a pause made a cut-off node acknowledge all that it had withheld](lone-uplink-passes-for-a-full-window.md)
 - [Detectors that are deaf for long hide the second of two close shots](long-dead-time-hides-a-shot.md)
+- [After half an hour, one engine became a new incident every minute](long-engine-alerts-every-minute.md)
 - [Machines that a recovery had replaced came back as a second site, or took a vote back](lost-centre-resumes-as-second-site.md)
 - [A reserve that was lost to damage did not count when it was sent again](lost-reserve-cannot-be-resent.md)
 - [On a site that was once restored, one lost segment kept every starting node from serving](lost-segment-stops-a-restored-site.md)
+- [A small single node would not start with one old segment lost](lost-segment-stops-a-single-node.md)
 - [With its settings lost, a site of three nodes started as one](lost-settings-shrink-site.md)
 - [A very loud shot was published twice](loud-shot-published-twice.md)
 - [Debts were dropped when boot counters went lower](lower-boot-drops-debts.md)
 - [After a boot number went lower, the first shots were never located](lower-boot-first-shots-lost.md)
 - [Made-up receipts set the clocks of a map from ties](made-up-receipts-set-tied-clocks.md)
 - [With over 1,000 feed clients, a restarted core or calibrator crashed for ever](many-clients-crash-new-workers.md)
+- [Withdrawing many arrays stopped live locating, and late lines went unmarked](many-withdrawals-stop-locating.md)
 - [A map from ties that located nothing could never mend](map-from-ties-never-mends.md)
 - [A mark stayed on a retracted incident whose sound lived on](mark-left-on-retracted-incident.md)
 - [Marks followed only an incident's first sound](marks-follow-only-founder.md)
@@ -422,7 +475,9 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Sounds that a young map doubled on a border stayed doubled once it was mended](mended-map-leaves-twins.md)
 - [A takeover just after two frames joined lost the sounds between them](merge-debts-lost-at-takeover.md)
 - [Merging copies made a sparse backlog several times slower](merging-copies-slows-backlog.md)
+- [A node that missed a restore and a later recovery undid the restore when it returned](missed-restore-is-undone.md)
 - [A search for missed shots took the reports of misdated events](missed-shot-takes-misdated-reports.md)
+- [With its archive missing, a single node blamed its log and never tried its spare](missing-archive-blames-the-log.md)
 - [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](mixed-40e3c2e-ledgers-diverge.md)
 - [A well located shot was retracted when a third of its labels were wrong](mixed-labels-retract-a-located-shot.md)
 - [A test read a stand-in while its thread wrote to it](mock-read-while-written.md)
@@ -435,21 +490,29 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A corner array that was carried outward got a new clock, and kept its old place](moved-rim-array-passes-for-a-step.md)
 - [A table lost its waiting alerts if its new or old address was also another table's](moved-table-loses-waiting-alerts.md)
 - [A map from ties followed a moved array, and told nobody](moves-unlisted-on-a-map-from-ties.md)
+- [While parts split and merged, a backlog stayed unlocated](moving-parts-hold-up-backlog.md)
 - [Two devices with one name went unnoticed while their counters kept pace](namesakes-in-step-go-unnoticed.md)
 - [Narrowing a table's `kinds` retracted a real saw](narrowed-kinds-retract-real-saw.md)
+- [A change of kind earned no revision, and ended the incident](near-arrays-decide-the-kind.md)
+- [Near thunder alerts as a gunshot at flat arrays](near-thunder-alerts-at-flat-arrays.md)
 - [A site whose machines all had new addresses never started, and did not say why](new-addresses-never-start.md)
 - [After a step back, an array's new clock began hours late (fixed)](new-clock-begins-hours-late.md)
 - [A new frame took its scale from air that another had measured long before](new-frame-borrows-stale-air.md)
 - [New labels turned a known kind into `other`](new-labels-crowd-out-known-kind.md)
+- [A new log began from a stale archive](new-log-begins-from-a-stale-archive.md)
 - [A new shot at the spot of a retracted incident reached the tools up to two minutes late](new-shot-after-retraction-alerts-late.md)
+- [A moved array's new tie was ignored after a busy spell](new-tie-ignored-after-a-spell.md)
+- [New ties brought a tool only the newest 1,000 events of its sections](new-ties-alert-one-page.md)
 - [New ties that moved only arrays which joined later were not sent](new-ties-not-sent-after-growth.md)
 - [A new token in a cold start threw away all that the calibrator had heard](new-token-restarts-cold-start.md)
 - [The next page of incidents held up every search after many revisions](next-page-slows-with-revisions.md)
 - [The way back from an upgrade ended in a traceback](no-way-back-from-upgrade.md)
 - [A node with a broker could hang for ever when it rebuilt its service](node-hangs-at-rejoin-with-mqtt.md)
 - [A shot that could not be located got no line amid other noise](noise-hides-an-unplaced-shot.md)
+- [An array that reports only noise got a place](noise-is-placed.md)
 - [A saw with noisy bearings lost half of its lines](noisy-lone-saw-loses-its-lines.md)
 - [A note filed a verdict that its writer had not given](note-files-a-verdict.md)
+- [Test sounds that were entered with no network were lost](offline-test-sounds-are-lost.md)
 - [Ties that shared an offset were confirmed](offset-ties-are-confirmed.md)
 - [Clocks that were set every minute overloaded the calibrator](often-set-clocks-overload-the-calibrator.md)
 - [Ties from before and after a whole site was moved were averaged](old-and-new-ties-averaged.md)
@@ -467,14 +530,20 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Withdrawing one array retracted every shot of a month before](old-withdrawal-retracts-good-shots.md)
 - [The past was read with a line from the other side of a step](older-line-from-across-a-step.md)
 - [One array's chance window of retriggers was applied to a whole site](one-array-s-retriggers-for-all.md)
+- [One bad sector in a single node's log refused every report for good](one-bad-sector-stops-the-log.md)
+- [One flipped bit spoiled every scheduled backup, unseen](one-bit-spoils-every-stored-backup.md)
 - [One device under two names counted as two witnesses](one-device-two-names.md)
 - [One array that flooded made a node drop every other array's uplinks](one-flood-drops-all-uplinks.md)
 - [One lost clock stopped a quiet site's checks of its time (fixed)](one-lost-clock-stops-site-time.md)
+- [One refused notice, or many expiring tokens, stopped every notice](one-notice-stops-the-rest.md)
 - [One shot proved the places of arrays that had changed spots](one-shot-proves-swapped-arrays.md)
 - [Shots from one spot confirmed the headings of a site that had been rehung](one-spot-confirms-rehung-headings.md)
 - [Shots from one stand set good arrays aside](one-stand-unseats-good-arrays.md)
 - [An open shot stayed on the page after it was retracted](open-incident-outlives-retraction.md)
 - [While a withdrawn token went on sending, a second token's copies reached neither the calibrator nor the locators](open-withdrawal-blinds-second-token.md)
+- [The operator's view left out arrays that it should have shown](operator-s-list-misses-arrays.md)
+- [Ordinary files of tiles left the map blank, or stopped the node](ordinary-tiles-leave-the-map-blank.md)
+- [Another program's key in the folder of keys stopped a restore](other-key-file-blocks-a-restore.md)
 - [A node served another site's archive](other-sites-archive-accepted.md)
 - [Another site's disk led the log after a restart of all](other-sites-log-wins-restart.md)
 - [A second tab stayed signed in, and a note passed to the next ranger](other-tab-stays-signed-in.md)
@@ -483,17 +552,22 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [After an outage, old alerts were sent and a new gunshot never was](outage-drops-the-newest-shot.md)
 - [A shot that could not be located got no line if the site stopped just after it](outage-drops-unplaced-shot.md)
 - [A core that had fallen behind marked an outage late](outage-marked-late-after-catching-up.md)
+- [A dead area said "100% reachable" if it covered a whole part](outage-of-a-whole-part-unmarked.md)
 - [The backlog of an outage of weeks lost or misdated shots](outage-of-weeks-loses-shots.md)
+- [A busy site left an outage's sounds unlocated, and each handover enlarged the debt](outage-sounds-stay-unlocated.md)
 - [After a restart, a region that was cut off showed as healthy](outage-unmarked-after-restart.md)
 - [Overlapping sweeps could starve an older debt](overlapping-sweeps-starve-a-debt.md)
+- [A replica could not open the secrets of a backup that another node had made](own-machine-cannot-open-secrets.md)
 - [A ranger's own Seen let his late False overrule a Confirmed that he had not been shown](own-seen-lets-late-false-overrule.md)
 - [A False that waited overruled a later Confirmed, if the ranger had first tapped Confirmed](own-verdict-hides-rival.md)
+- [Ties that were cut to three decimals passed once they were padded](padded-three-decimals-pass.md)
 - [The page said "Alarm on" and did not ring](page-alarm-silent.md)
 - [From after Until showed and exported the old span](page-backward-span.md)
 - [A page that was behind the feed said Live](page-behind-says-live.md)
 - [Exports differed from what the page was set to](page-export-differs.md)
 - [The page hid warnings, and cut off or replaced what was typed](page-hides-and-cuts.md)
 - [The page did not say that the site had no majority](page-hides-no-majority.md)
+- [With a section chosen, the page said Live over positions that new ties had moved](page-is-live-while-its-requests-fail.md)
 - [After a restore, an open page gave up its own reload](page-is-slow-to-return-after-restore.md)
 - [A live page showed retracted shots for over a minute](page-keeps-retracted-shots.md)
 - [The page kept a replaced revision, and counted one shot as two](page-keeps-superseded-revision.md)
@@ -513,12 +587,15 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A leader that woke from a pause changed an EarthRanger event's state](paused-leader-changes-event-state.md)
 - [A former leader overwrote a newer position](paused-leader-overwrites-earthranger.md)
 - [A member that had been sent SIGSTOP still acknowledged writes](paused-member-runs-on.md)
+- [A node that was paused through a recovery gave old answers, and accepted a revoked token](paused-node-writes-to-new-log.md)
 - [A standby that had been paused published a `delayed` line in a healthy region](paused-standby-publishes-pairs.md)
 - [A phone never heard that its position had become doubtful](phones-miss-a-wider-ellipse.md)
 - [With a fix for every array, the phones' shared bias made ellipses miss (fixed)](phones-share-a-bias.md)
 - [A refused alert ignored sections, and a phone got no retraction after a day](phones-told-too-much-or-too-little.md)
 - [The check missed a planted loss of the map, if only one epoch had a map](planted-loss-of-the-map-is-missed.md)
 - [A report that was posted with no Content-Length got 200 and was dropped](post-without-length.md)
+- [After a power cut, uplinks that a full queue dropped went unreported](power-cut-hides-full-queue.md)
+- [After a power cut, late first heartbeats cost a quiet site its places](power-cut-unplaces-the-site.md)
 - [On Python 3.13, a broker's usual private authority was refused](private-ca-on-new-python.md)
 - [A link that turned slow during a probe was taken for half as slow](probe-sees-half-a-delay.md)
 - [In a province's cold start one array was 176 m out, and one area's ellipses seemed to miss](province-cold-start-misses-locally.md)
@@ -582,6 +659,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A step back of the radio server's clock spoiled every array that rebooted afterwards](radio-servers-clock-step-loses-shots.md)
 - [Single shots that end wrong in rare worlds (open)](rare-faults-in-any-order.md)
 - [A history that a slow clock began was taken for a trial](real-history-taken-for-trial.md)
+- [A real shot that never got a position was sent to phones as "was false"](real-shot-is-called-false.md)
 - [A reboot in a radio outage published shots that never happened](reboot-in-outage-invents-shots.md)
 - [A quick backlog after a reboot gave wrong clocks, doubled shots and false steps](reboot-in-short-outage-doubles-backlog.md)
 - [A record whose applying failed stopped every node for good](record-stops-every-node.md)
@@ -606,6 +684,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Removed nodes kept their share of a broker's uplinks](removed-nodes-swallow-uplinks.md)
 - [After a restore, a removed replica took its vote back](removed-replica-returns-after-restore.md)
 - [A replica that the operator had removed voted again](removed-replica-takes-its-vote-back.md)
+- [A map from ties kept what removed ties had told it](removed-ties-stay-in-force.md)
 - [A renamed table neither corrected nor retracted what it had sent](renamed-table-amends-nothing.md)
 - [A renewed certificate was not used, and the old one expired](renewed-certificate-unused.md)
 - [An EarthRanger event that a ranger had reopened was resolved again and again](reopened-event-flaps.md)
@@ -642,8 +721,10 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A restore to one node overrode the others unasked](restore-ignores-other-nodes.md)
 - [A restore could go on deleting by a limit that had been lengthened](restore-keeps-a-stale-limit.md)
 - [A restore could leave no admin](restore-leaves-no-admin.md)
+- [A restore left a site with only an expired admin token](restore-leaves-only-an-expired-admin.md)
 - [After a restore, tools kept positions that the site no longer held](restore-leaves-tools-wrong.md)
 - [A restore lifted the limit of a first token that was newer than the backup](restore-lifts-limit-of-first-token.md)
+- [A restore from S3 never ended on a link that kept breaking](restore-never-ends-on-a-breaking-link.md)
 - [One backup restored on every machine at once gave three feeds](restore-on-each-machine-splits-site.md)
 - [A restore overlooked some histories](restore-overlooks-histories.md)
 - [A restore refused a sound copy of a chain, because the original was damaged](restore-prefers-damaged-original.md)
@@ -657,6 +738,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A restore's withdrawal retracted nothing if the same one had once been cancelled](restore-withdrawal-does-nothing.md)
 - [A rebuilt machine did not get its secret files](restore-withholds-secret-files.md)
 - [A restored site acknowledged reports while one disk had the only archive](restored-site-acknowledges-on-one-disk.md)
+- [Clients that had been away for 10 s stayed 40 s behind, and nothing said so](resumed-clients-stay-behind.md)
 - [Clients that caught up together held up live shots](resuming-clients-stall-live-shots.md)
 - [A surveyed site that was moved and surveyed again ignored the survey](resurvey-ignored.md)
 - [Taking one tie again unplaced every array that had none (fixed)](retaken-tie-unplaces-the-rest.md)
@@ -681,6 +763,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [One reused array kept a new district from calibrating](reused-array-blocks-new-district.md)
 - [A boot number that was used again retracted past shots on a map from ties](reused-boot-refits-an-ended-run.md)
 - [Revoking a token dropped the held uplinks that had been answered 202](revocation-drops-held-uplinks.md)
+- [A revoked admin's new token brought reports that counted](revoked-admin-s-tokens-bring-reports.md)
 - [A revoked admin wrote through an old node that was locked out](revoked-admin-writes-through-locked-out-node.md)
 - [A revoked token's feed went on for a quarter of a second](revoked-stream-lingers.md)
 - [A revoked token brought retired arrays back, through a node that was starting](revoked-token-acts-through-lagging-node.md)
@@ -688,16 +771,21 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [An export outlived its token](revoked-token-keeps-exporting.md)
 - [A revoked token worked on a node that had been paused](revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](revoked-token-uplinks-stored.md)
+- [A saw that was heard rev by rev stayed "saw or engine"](revving-saw-stays-in-doubt.md)
 - [After a power cut a rifle shot can stand twice (mostly fixed)](rifle-after-power-cut-stands-twice.md)
 - [Sounds that the locator refused counted against a right map](right-map-is-degraded.md)
 - [Right arrays were set aside with a slipped run, and a corrected file did not bring them back](right-neighbours-set-aside.md)
+- [A right survey was taken for a slipped one](right-survey-taken-for-slipped.md)
 - [An array on the rim was left behind when a bend was straightened](rim-array-left-behind-by-a-solve.md)
 - [A rock face's echo was published as a second gunshot](rock-face-invents-gunshots.md)
 - [Rounding decides some of the checker's verdicts (partly fixed)](rounding-decides-near-limits.md)
+- [A row cut its caution short, and a take-back read as Seen](row-cuts-its-caution.md)
+- [A shot's own rumble hid it](rumble-hides-its-shot.md)
 - [A shot that was fired while a saw ran got no line](running-saw-hides-a-shot.md)
 - [Empty replicas founded a new site beside a running worker](running-worker-joins-empty-site.md)
 - [After a salvage, a report that was sent again counted twice](salvaged-report-counts-twice.md)
 - [Two backups or exports to one name shared a draft](same-name-backups-spoil-file.md)
+- [With no network, a change of filters erased the saved list](saved-list-is-lost-or-passes-for-whole.md)
 - [A running saw made a surveyed site throw its true headings away](saw-discredits-survey-headings.md)
 - [A saw on a hill was taken for an aircraft, and never reported](saw-on-a-hill-never-reported.md)
 - [A saw left the page when its last event was labelled a vehicle](saw-takes-kind-of-last-event.md)
@@ -705,18 +793,24 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [After a withdrawal that reached back to the installation, saws were not located](saw-unseen-after-withdrawal.md)
 - [One table's saws used up another table's limit](saws-use-up-the-gunshots-limit.md)
 - [On five replicas, an uplink that got one copy never got its second](second-copy-of-held-uplink-never-made.md)
+- [A second gun passed for the first one's rumble](second-gun-passes-for-a-rumble.md)
 - [A second restore put epochs and cursors below the first's](second-jump-goes-back.md)
 - [A second restore deleted the history that the first had set aside](second-restore-deletes-history.md)
 - [In a quiet forest the fainter of two close shots was merged away](second-shot-merged-in-quiet-forest.md)
+- [A second tap on Take back ended another ranger's Confirmed](second-take-back-ends-another-verdict.md)
 - [A section across longitude 180 got no alerts](section-across-180-is-inside-out.md)
 - [Shots in a section that was chosen with no network did not ring](section-chosen-offline-never-rings.md)
+- [A section's token got 503 from `/v1/marks` once over 256 incidents were marked](section-token-cannot-list-marks.md)
+- [A section's token got every position on an untied map](section-token-sees-an-untied-map.md)
 - [A token for one section got another's positions and notes](section-token-sees-other-sections.md)
 - [A ranger's mark overruled a verdict that he had not seen](seen-overrules-a-verdict.md)
 - [A segment that was put back was not noticed](segment-put-back-is-not-noticed.md)
 - [`Client.send` repeated a batch that could never arrive, and did not say so](send-never-ends-on-slow-link.md)
 - [`Client.send` never stored a backlog over a thin link](send-never-ends-on-thin-link.md)
 - [Send stored nothing, on a mark whose first try had landed](send-stores-nothing.md)
+- [`detect` and the forwarder exited at the first 401, and lost their queues](senders-exit-at-a-refused-token.md)
 - [With a `$share` topic, every uplink was acknowledged and dropped](shared-topic-drops-every-uplink.md)
+- [Nodes that were cut off kept a share of the uplinks, and a loss among the shares was not reported](shares-of-uplinks-go-uncollected.md)
 - [A map from ties believed a second survey that shifted it](shifted-resurvey-is-believed.md)
 - [A short move of a young placement passed for a correction](short-move-takes-its-tie-along.md)
 - [After one long slow spell, each short one passed for a step](short-spells-followed-after-one-long.md)
@@ -725,19 +819,26 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A shot between a reboot and a long step stood twice](shot-doubled-across-a-long-step.md)
 - [A shot whose reports came round a restart was never located](shot-during-restart-lost.md)
 - [A cancelled withdrawal did not bring back a shot at the edge](shot-taken-for-an-aircraft.md)
+- [A shot that was fired just before the page was reopened raised no banner](shot-while-closed-raises-no-banner.md)
+- [A shot with no position dropped off the page's list, and showed no marks](shot-with-no-position-is-no-incident.md)
 - [Shots between a reboot to a lower number and a step back were lost](shots-between-a-reboot-and-a-step.md)
+- [A loud shot from beyond the rim got no line](shots-beyond-the-rim-get-no-line.md)
 - [Show older brought back a shot that was retracted while it loaded](show-older-revives-shot.md)
 - [Ties without their minus signs put a quiet forest in the wrong hemisphere, and nothing said so (now refused)](signless-ties-mirror-a-quiet-forest.md)
 - [Connections that sent nothing could use up a node's files](silent-connections-use-up-files.md)
 - [A site that is laid out again elsewhere, alike, has its shots put at the old place](site-laid-out-alike-elsewhere.md)
+- [A loud shot that under half of the arrays named alerted nobody](site-outvotes-a-gunshot.md)
 - [A link that changed by under 0.3 s bent its arrays' clocks](slight-change-of-a-link.md)
 - [A link that changed slightly doubled shots for days](slight-link-change-doubles-shots.md)
 - [The reports just after a slight step kept the wrong clock](slight-steps-are-dated-late.md)
 - [A slip in one district of a survey set the silent districts aside too](slip-sets-quiet-rows-aside.md)
+- [A slow disk under the leader made every alert seconds late](slow-archive-holds-up-alerts.md)
 - [A slow backlog after a reboot destroyed the old boot's clock](slow-backlog-after-reboot-lost.md)
+- [A backlog that drained slowly got sound arrays named as having broken clocks](slow-backlog-passes-for-a-restarting-clock.md)
 - [One slow call held up a tool's new gunshots](slow-call-holds-up-a-gunshot.md)
 - [A client that was behind never heard that a region was degraded](slow-client-misses-region-changes.md)
 - [A backlog that came while the service's clock was slow was never located](slow-clock-drops-backlog.md)
+- [After a restore on a machine with a slow clock, the other replicas gave back all that it was to end](slow-clock-undoes-a-restore.md)
 - [A slow create landed after the retraction](slow-earthranger-keeps-ghost.md)
 - [A gateway that had turned slow, and then a power cut, doubled half the shots](slow-gateway-and-reboot-doubles-shots.md)
 - [A gateway that answered after 4 s rang the phone again and again](slow-gateway-rings-for-ever.md)
@@ -745,20 +846,24 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A site on slow links never resumed after a power cut](slow-links-never-resume.md)
 - [A node that restarted beside a slow log stamped reports early (fixed)](slow-log-sets-clock-early.md)
 - [The slowest arrays take over 20 s to return after a reboot (partly fixed)](slow-return-after-a-reboot.md)
+- [A slow webhook was not sent two gunshots in five, and nothing said so](slow-tool-lacks-gunshots.md)
 - [Shots 3 to 6 s apart passed for a noise that goes on](slow-volleys-pass-for-noise.md)
 - [A late shot was never located when a write to the log was slow](slow-write-drops-late-shot.md)
 - [A backhaul that turns slower moved the site's time](slower-backhaul-moves-time.md)
 - [A slower link passed for a step of the clocks, for good](slower-link-passes-for-a-step.md)
 - [A backlog sent 100 lines at a time had its array's live reports refused](small-backlog-refuses-live.md)
 - [The page said "Not found" of a sound that had proved to be in another section](sound-of-another-section-not-found.md)
+- [A single node swapped its archive for a spare that its log could not bring up to date](spare-replaces-a-newer-archive.md)
 - [A withdrawal that reached far back made a node end its core again and again](spared-bitmap-kills-core.md)
 - [One long, sparse backlog held up every other late shot](sparse-backlog-holds-up-all-others.md)
 - [Splitting a broker's table in two dropped the uplinks that it had kept](split-broker-table-drops-uplinks.md)
 - [A split that left both sides with as many reports went unnoticed](split-with-equal-counts.md)
 - [Steps of all clocks at different moments left sounds doubled](staggered-steps-stay-doubled.md)
 - [A restore on a machine that was behind undid what the other machines knew](stale-replica-revives-token.md)
+- [The estimator's solutions moved corrected shots back to their wrong times, and doubled them](stale-solutions-undo-corrected-times.md)
 - [Well regions of a site of several parts were marked as overloaded](standby-skip-degrades-regions.md)
 - [A starting node stamped marks with its own wrong clock](starting-node-stamps-wrong-clock.md)
+- [A node that lost the log as it started hung for good if a recovery then began a new one](starting-node-waits-for-replaced-log.md)
 - [After a restart, `status` did not list a dead node](status-forgets-dead-replica.md)
 - [`urls` were not where `up` had put the nodes](status-urls-are-stale.md)
 - [`status` showed a wiped replica as ready](status-vouches-for-a-wiped-replica.md)
@@ -777,6 +882,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A step and its reversal inside one backlog go unseen (open)](steps-that-cancel-in-a-backlog.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](stop-id-bit-splits-replicas.md)
 - [A test that stopped its site lost the port to another test](stopped-test-site-loses-its-port.md)
+- [A store whose listings have no ETag took no backup](store-without-etags-takes-no-backup.md)
 - [Names that reported once kept a quiet site from ever having a map](strangers-keep-a-site-from-its-tied-map.md)
 - [Strays kept a tied site from getting any map](strays-keep-ties-from-a-map.md)
 - [The backfill located strays as sounds on a quiet site](strays-located-on-a-quiet-site.md)
@@ -795,9 +901,11 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Two shots at nearly one spot ended as three events](sweep-leaves-a-third-event.md)
 - [With a table for each kind, one table retracted the other's live saw](table-per-kind-retracts-live-saw.md)
 - [No setting let an alert reach OpenTAKServer over TLS](tak-certificate-name.md)
+- [A take-back ended the verdict of a ranger with the same label](take-back-ends-a-namesakes-verdict.md)
 - ["Take back False" could end a Confirmed](take-back-ends-another-verdict.md)
 - [While copies flowed, each takeover swept every spared report again](takeover-owes-every-spared-report.md)
 - [A tap opened another row than the one that was read](tap-opens-another-row.md)
+- [A test sound that was never made showed as heard by 60 arrays](test-sound-that-was-never-made-shows-green.md)
 - [An untied map believed dead thermometers](thermometers-stuck-at-zero.md)
 - [Parts left the sounds on a thin margin doubled](thin-margins-leave-twins.md)
 - [After a repeated restore, one elsewhere put the counters back](third-restore-goes-back.md)
@@ -805,6 +913,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Thunder that stood out from a drizzle passed for shots](thunder-in-drizzle.md)
 - [Thunder got lines on a tied map once some arrays had headings (partly fixed)](thunder-on-a-tied-map.md)
 - [Offsets in a heading, and hemispheres with no heading, were misread](tie-columns-misread.md)
+- [The form for ties replaced, undid or overwrote the wrong thing](tie-form-loses-or-undoes-the-wrong-thing.md)
 - [A tie taken at an array's new place went to its old place](tie-of-moved-array-goes-to-old-place.md)
 - [A set of ties lost its author](tie-set-loses-author.md)
 - [A GPX file of ties, and an EUI in capitals, named no cause](tie-slips.md)
@@ -822,6 +931,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [After a takeover, a tool missed a saw's sounds of another kind](tool-misses-other-kinds.md)
 - [After an upgrade from 0.4.0 a webhook ended 11-51 m from an incident's position](tools-keep-old-release-s-positions.md)
 - [A request that came as a node became ready was cut off, with a traceback](transport-closed-at-changeover.md)
+- [A trial's backups passed for the real site's newest](trial-backs-up-to-the-real-store.md)
 - [A trial whose nodes were written by hand got its tools back](trial-gets-its-tools-back.md)
 - [A trial kept the broker that an earlier restore had left waiting](trial-keeps-waiting-broker.md)
 - [A trial that was made real by its settings stayed a trial](trial-made-real-by-its-settings.md)
@@ -838,12 +948,17 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [An undo of ties that a later set had replaced made an empty version](undo-makes-an-empty-version.md)
 - [An undo of ties was refused as if its version did not exist](undo-misses-its-set.md)
 - [Undoing a restore read only one replica's log](undo-reads-one-log.md)
+- [After a history was given back, an undo removed another token's tie](undo-takes-a-given-back-tie.md)
 - [Undo took away another operator's fix](undo-takes-a-shared-fix.md)
+- [Undoing a restore dropped what only the other replicas had](undone-restore-lacks-reports.md)
 - [A copy of the feed kept positions from ties that had been undone](undone-ties-not-restated.md)
 - [A recording that was never closed read as a quiet one](unfinished-recording-reads-as-quiet.md)
 - [A column with no heading was joined to the angle before it](unheaded-column-joins-the-angle.md)
+- [A ping that healthchecks.io did not recognise counted as arrived](unknown-check-counts-as-pinged.md)
 - [A report could be in two live events if its clock changed unannounced](unlisted-clock-change-doubles-reports.md)
+- [A `delayed` twin of a located shot now stands for good (open)](unlocated-twin-stands-for-good.md)
 - [Startled birds, or a located gun, hid a shot that could not be located](unplaced-shot-beside-other-sounds.md)
+- [A restore took a folder that it might not read for an empty one](unreadable-backups-passed-for-none.md)
 - [A segment with a bad sector was never mended](unreadable-segment-never-mended.md)
 - [Another site's disk was not recognised if its archive was unreadable](unreadable-stranger-not-recognised.md)
 - [An untied site of 0.3.0 never sent EarthRanger or TAK its older shots](untied-030-site-never-sent.md)
@@ -856,6 +971,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A site whose arrays hung upside down lost its latitudes, and was told the wrong causes](upside-down-arrays-were-not-named.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](utf-16-body-refused.md)
 - [A vague event replaced a sharp one, only because its epoch was newer](vague-event-of-a-newer-epoch-replaces-a-sharp-one.md)
+- [In a bucket with versions, no old backup was ever freed](versioned-bucket-never-shrinks.md)
 - [A volley after a quiet day was taken for a running source](volley-after-quiet-day-loses-shots.md)
 - [What a volley left over became a lasting source, and cost a shot its event](volley-leftovers-become-a-run.md)
 - [A volley's shots were mixed while clocks were vague (fixed for vague fixes)](volleys-mixed-on-vague-clocks.md)
@@ -889,6 +1005,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [One request made a worker fill its disk](worker-fills-its-own-disk.md)
 - [A write that reached EarthRanger or TAK over five minutes late stood](write-over-five-minutes-late.md)
 - [Impossible altitudes in a survey doubled and lost shots](wrong-altitudes-double-shots.md)
+- [A clock that was wrong while uplinks were held gave them false ages](wrong-clock-misdates-held-uplinks.md)
 - [A wrong clock let a restore overrule later history, or put cursors back](wrong-clock-orders-histories.md)
 - [The leader's wrong clock stopped all alerts](wrong-clock-stops-alerts.md)
 - [A wrong count in one etcd database spoiled that member's log after a power cut](wrong-count-in-etcd.md)
