@@ -11,7 +11,7 @@ def test_a_world_that_once_misdated_or_doubled_a_shot_ends_right(seed):
     assert_is_right(seed)
 
 
-@open_bug("journal/bugs/unlocated-twin-stands-for-good.md")
+@open_bug("journal/bugs/undatable-shots-are-only-announced.md")
 def test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their_bounds():
     assert_is_right(5, may_be_misdated=5)
 

@@ -8,7 +8,7 @@ from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.tables import extended, recast
 from soundfix.site.epochs.epoch import Epoch
 
-_SURE_HEADING_RAD = 0.2  # A bearing counts if its array's heading has less than this sigma.
+SURE_HEADING_RAD = 0.2  # A bearing counts if its array's heading has less than this sigma.
 
 READING = extended(HEARING, ("region", "i8"), ("frame", "i8"))
 
@@ -27,6 +27,6 @@ def read_by_map(reports: Table, epoch: Epoch) -> Table:
     for name in ("speed_mps", "frame"):
         read[name] = calibration.regions[name][read["region"]]
     x, y, _ = np.matvec(placements["frame_from_array"], read["doa"]).T
-    is_aimed = (placements["heading_sigma_rad"] < _SURE_HEADING_RAD) & (read["reliability"] > 0)
+    is_aimed = (placements["heading_sigma_rad"] < SURE_HEADING_RAD) & (read["reliability"] > 0)
     read["bearing_rad"] = np.where(is_aimed, np.arctan2(y, x), np.nan)
     return read

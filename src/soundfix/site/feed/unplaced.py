@@ -16,13 +16,13 @@ from soundfix.feed.history import History, Revision
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import Roster
+from soundfix.model.tables import joined
 from soundfix.site.bursts.dissent import dissent, heard_apart, is_another_sound, with_redated
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.missed import missed_bursts, with_span
 from soundfix.site.bursts.search import LEAST_ARRAYS, WINDOW_S, Burst, Role
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
-from soundfix.site.feed.anchors import times_to_recall_s
 from soundfix.site.feed.announcer import FLIGHT_S, Announcer, is_unplaced
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.followed import NEVER
@@ -30,6 +30,7 @@ from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.site.feed.last_account import LastAccount
 from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
+from soundfix.site.feed.twins import Twins, recall_times_s
 from soundfix.site.feed.withdrawals import Withdrawals
 
 _BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms.
@@ -66,6 +67,8 @@ class Unplaced:
         """A busy site retracts too many events to search after each."""
         self._announcer = Announcer(self._kinds, feed_writer, published, self._put_off)
         self._last_account = LastAccount(self._kinds, feed_writer, published, self._announcer)
+        self._twins = Twins(feed_writer, published, history)
+        self._epoch: Epoch | None = None
         self._late: Iterator[bool] | None = None
         self._is_reading = False
         """Whether that search has paused while it reads the feed, which `work` goes on with."""
@@ -75,7 +78,7 @@ class Unplaced:
     @property
     def pending(self) -> bool:
         """Whether it is searching a backlog, or has reports to search again."""
-        return self._late is not None or bool(self._missed or self._waiting)
+        return self._late is not None or bool(self._missed or self._waiting) or self._twins.pending
 
     @property
     def unsearched(self) -> list[tuple[int, int]]:
@@ -97,7 +100,11 @@ class Unplaced:
         for line, old in zip(lines, replaced, strict=True):
             if not (old and (is_unplaced(old) or (self._is_quiet and not line.report_ids))):
                 continue
-            if old.location.kind != SHOT or has_lapsed(old.location.event):
+            if (
+                old.location.kind != SHOT
+                or has_lapsed(event := old.location.event)
+                or self._twins.has_merged(event)
+            ):
                 continue
             if len(freed := sorted(set(old.report_ids).difference(line.report_ids))) < LEAST_ARRAYS:
                 continue
@@ -114,6 +121,7 @@ class Unplaced:
         Say whether the backfill has located all that it can.
         """
         transaction, self._is_quiet = self._feed_writer.transactor.transact, bursts.is_sparse
+        self._epoch = epoch
         if bursts.is_due:
             places.update(epoch)
             for burst in bursts.find(places.xyz_m, self._published.owners):
@@ -146,12 +154,15 @@ class Unplaced:
             self._step()
 
     def work(self) -> None:
-        """Take one small step of reading the feed, if a search waits for that."""
+        """Take one small step of reading the feed, if a search or a shot's twins wait for that."""
+        if self._epoch:
+            self._twins.work(self._epoch)
         if self._is_reading:
             self._step()
 
     def note(self, lines: list[Revision]) -> None:
         """Take newly committed lines, whoever wrote them."""
+        self._twins.note(lines)
         lost_sounds, labels = self._feed_writer.lost_sounds, self._feed_writer.labels
         for line in lines if lost_sounds.open else ():
             if line.location.status == "located" and line.report_ids:
@@ -171,12 +182,9 @@ class Unplaced:
     def _judge_each(self, bursts: Iterator[Burst | None], places: Places, epoch: Epoch) -> Iterator[bool]:
         for burst in bursts:
             if burst:
-                yield from (
-                    True
-                    for _ in self._find_held(
-                        epoch, self._feed_writer.labels.reports(burst.report_ids), burst.heard_s
-                    )
-                )
+                reports = self._feed_writer.labels.reports(burst.report_ids)
+                reports = joined(reports, self._twins.beside(reports))
+                yield from (True for _ in self._find_held(epoch, reports, burst.heard_s))
                 self._feed_writer.transactor.transact(partial(self._judge_late, burst, places, epoch))
             yield True
 
@@ -254,10 +262,13 @@ class Unplaced:
             return
         is_read = apart_s < 2 * WINDOW_S
         if is_read.mean() > 1 / 2:
-            free = free[is_read]
+            free, span = free[is_read], (burst.heard_s - 2 * WINDOW_S, burst.heard_s + WINDOW_S)
         else:
             received_s = float(free["received_s"][len(free) // 2])
             free, time_s = free[np.abs(free["received_s"] - received_s) < WINDOW_S], received_s - FLIGHT_S
+            span = -math.inf, received_s
+        if self._kinds[burst.kind] == SHOT and self._twins.are_located(free, span, epoch):
+            return
         if burst.role == Role.FIRST:
             self._announcer.write(burst, free, time_s, places, epoch, may_repeat=bool(near))
         else:
@@ -273,7 +284,7 @@ class Unplaced:
     def _find_held(self, epoch: Epoch, reports: Table, made_s: float) -> Generator[None, None, Mask]:
         """Implements `AreHeld`. A busy site's backlog may lead to minutes of its feed."""
         are_held = np.zeros(len(reports), np.bool_)
-        for time_s in _times_to_recall_s(epoch, reports, made_s):
+        for time_s in recall_times_s(epoch, reports, made_s - FLIGHT_S):
             for _ in self._published.prepare(time_s):
                 self._is_reading = True
                 yield
@@ -299,12 +310,8 @@ class Unplaced:
             and self._withdrawals.kept(ids) == ids
         )
         reports = labels.reports(ids if counts else [])
-        return reports.compress(~self._are_held(reports, _times_to_recall_s(epoch, reports, burst.heard_s)))
-
-
-def _times_to_recall_s(epoch: Epoch, reports: Table, made_s: float) -> list[float]:
-    anchors_s = np.append(reports["received_s"], epoch.clock_index.read(reports)[1])
-    return times_to_recall_s(anchors_s, made_s - FLIGHT_S)
+        times_s = recall_times_s(epoch, reports, burst.heard_s - FLIGHT_S)
+        return reports.compress(~self._are_held(reports, times_s))
 
 
 def _is_bang(event: Revision) -> bool:
