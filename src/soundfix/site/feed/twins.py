@@ -1,10 +1,10 @@
-"""Keeps a located shot from having a second event, made of the reports that its clocks date otherwise.
+"""Keeps a located shot from having a `delayed` twin, made of the reports that its clocks date otherwise.
 
 Such a twin shares no report with the shot, and may stand at any time. So the two are found through the
 reports that were delivered with them, and `bursts/same_sound.py` judges them. Time alone proves nothing.
+Two events that are both located are the business of `backfill/copies.py`.
 """
 
-import math
 from collections import deque
 from collections.abc import Iterator
 from functools import partial
@@ -29,7 +29,6 @@ from soundfix.site.feed.places import SHOT
 from soundfix.site.feed.published import Published
 
 _UNDATED_S = 30.0  # If both have closer bounds on their times, the clocks tell whether they are one sound.
-_MISDATED_S = 2.0  # `backfill/copies.py` judges two located events that are closer in time.
 _MOST_WAITING = 1024
 
 Span = tuple[float, float]
@@ -97,16 +96,12 @@ class Twins:
         labels, events = self._feed_writer.labels, self._holders(beside, line.location.time or 0.0, epoch)
         if not (shot := next((each for each in events if each.location.event == line.location.event), None)):
             return
-        for other in events if _is_located_shot(shot) else ():
-            if other is shot or not _may_be_twin(other, shot):
+        for twin in filter(is_unplaced, events if _is_located_shot(shot) else ()):
+            if twin.location.kind != SHOT or not labels.is_home(twin):
                 continue
-            kept, twin = sorted((shot, other), key=_rank, reverse=True)
-            reports = labels.reports(twin.report_ids)
-            if labels.is_home(twin) and self._is_of(kept, reports, _span(twin.location), epoch):
-                self._feed_writer.retract(twin, merged_into=kept.location.event)
+            if self._is_of(shot, labels.reports(twin.report_ids), _span(twin.location), epoch):
+                self._feed_writer.retract(twin, merged_into=shot.location.event)
                 self._merged.append(twin.location.event)
-                if twin is shot:
-                    return
 
     def _holders(self, reports: Table, time_s: float, epoch: Epoch) -> list[Revision]:
         for each_s in recall_times_s(epoch, reports, time_s):
@@ -129,24 +124,6 @@ def recall_times_s(epoch: Epoch, reports: Table, time_s: float) -> list[float]:
 
 def _together(reports: Table, delivered: Table) -> Table:
     return delivered.compress(np.abs(delivered["received_s"] - np.median(reports["received_s"])) < TOGETHER_S)
-
-
-def _may_be_twin(event: Revision, shot: Revision) -> bool:
-    one, other = event.location, shot.location
-    if not (_is_located_shot(event) and one.ellipse and other.ellipse):
-        return is_unplaced(event) and one.kind == SHOT
-    apart_m = math.dist((one.x or 0.0, one.y or 0.0), (other.x or 0.0, other.y or 0.0))
-    return (
-        one.frame == other.frame
-        and apart_m < one.ellipse.semi_major_m + other.ellipse.semi_major_m
-        and abs((one.time or 0.0) - (other.time or 0.0)) > _MISDATED_S
-        and _is_undated(_span(one))
-    )
-
-
-def _rank(event: Revision) -> tuple[bool, int, str]:
-    """Of two twins the higher is kept. Every part ranks them alike."""
-    return event.location.ellipse is not None, len(event.report_ids), event.location.event
 
 
 def _is_located_shot(event: Revision) -> bool:
