@@ -1,5 +1,7 @@
 """A map from ties is the one that the ties in force give, whatever ties it had before."""
 
+from dataclasses import replace
+
 import msgspec
 import pytest
 
@@ -8,6 +10,7 @@ from soundfix.model.tie import Tie
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.tied_map import ALL, assert_located
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
+from tests.support.open_bugs import open_bug
 
 
 def taught():
@@ -53,6 +56,58 @@ def test_dated_ties_place_the_past_too_once_the_wrong_earlier_ones_are_removed(c
     right = fixes(woods, range(count), 0j)
     give(woods, woods.ties + right)
     assert_always_at_their_places(give(woods, right + others, restarts))
+
+
+def really_moved(count):
+    """Return a site whose shots bear out both places of its middle arrays, and the ties of each place."""
+    woods = Woods(1).wait(2 * HOUR_S)
+    arrays = sorted(ALL, key=lambda each: abs(woods.places[each]))[:count]
+    for place in (-100, 100j, 100):
+        woods.fire(place)
+    woods.put(arrays, [woods.places[each] + 150 + 90j for each in arrays])
+    first, later = woods.wait(700, 100).ties, fixes(woods, arrays, 0j)
+    give(woods, first + later)
+    for place in (-100j, 200, 200j):
+        woods.fire(place)
+    return woods, {"old": first, "new": [first[each] for each in ALL if each not in arrays] + later}
+
+
+def assert_same_places(woods, before):
+    after = woods.last.placements
+    assert after[["array", "from_s"]].tolist() == before[["array", "from_s"]].tolist()
+    assert abs(after["position_m"] - before["position_m"])[:, :2].max() < 50
+
+
+@pytest.mark.parametrize(("kept", "restarts"), [("new", False), ("old", False), ("old", True)])
+def test_a_move_that_sounds_bore_out_outlasts_the_ties_of_either_place(kept, restarts):
+    woods, ties = really_moved(4)
+    before = woods.last.placements
+    assert_same_places(give(woods, ties[kept], restarts), before)
+
+
+def test_an_old_place_outlasts_its_tie_though_its_sounds_are_no_longer_kept():
+    woods, ties = really_moved(1)
+    before, sightings = woods.last.placements, woods.last.sightings[woods.last.sightings["sound"] >= 3]
+    sightings["sound"] -= 3
+    woods.last = replace(woods.last, kept_sounds=woods.last.kept_sounds[3:], sightings=sightings)
+    assert_same_places(give(woods, ties["new"], restarts=True), before)
+
+
+@open_bug("with no array left in place, a real move looks like a wrong first survey")
+def test_the_past_of_a_site_that_was_moved_whole_outlasts_its_old_ties():
+    woods, ties = really_moved(NUM_ARRAYS)
+    give(woods, [msgspec.structs.replace(tie, moved=True) for tie in ties["new"]])
+    firsts = woods.last.placements[woods.last.placements["from_s"] < START_S]
+    now_m = woods.last.placements["position_m"][woods.last.arrays["placement"][firsts["array"]]]
+    assert (abs(now_m - firsts["position_m"])[:, 0] > 100).all()
+
+
+@open_bug("ties that return after none begin a map with nothing learned, and old reports are not read again")
+def test_what_sounds_taught_outlasts_clearing_the_ties_and_undoing_that():
+    woods = taught().wait(72 * HOUR_S, 2 * HOUR_S)
+    right = woods.ties
+    assert len(give(woods, right, restarts=True).last.kept_sounds) == 3
+    assert len(give(give(woods, []), right).last.kept_sounds) == 3
 
 
 @pytest.mark.parametrize("restarts", [False, True])

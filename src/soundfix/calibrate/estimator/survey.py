@@ -18,7 +18,7 @@ from soundfix.calibrate.estimator.belief import (
 )
 from soundfix.calibrate.estimator.laws import wrapped
 from soundfix.calibrate.estimator.prediction import angles_of
-from soundfix.calibrate.estimator.withdrawn import absorbing, take_back_move
+from soundfix.calibrate.estimator.withdrawn import absorbing, take_back_move, unproven
 from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of, read_survey
@@ -88,8 +88,7 @@ class Survey:
         arrays = np.array([index.get(stay.tie.array, NO_ROW) for stay in self.stays])
         arrays[~np.isin(arrays, list(heard))] = NO_ROW
         if self._has_changed:
-            merged = absorbing(self._laid, self._given)
-            rows = [row for row, stay in enumerate(self.stays) if stay in merged and arrays[row] != NO_ROW]
+            rows = self._withdrawn(belief, arrays)
             self._used -= {(arrays[row], self.stays[row].tie.lat, self.stays[row].tie.lon) for row in rows}
             is_new_frame = self._read_ties(belief, arrays)
             belief.ties["array"] = arrays
@@ -129,16 +128,28 @@ class Survey:
         ties = (tie for tie in self._ties if index.get(tie.array) in self._heard)
         return judged((index[tie.array], tie, causes.get(tie, "")) for tie in ties)
 
+    def _withdrawn(self, belief: Belief, arrays: Ints) -> list[int]:
+        """Return the stays within which only removed ties told of a move."""
+        merged = absorbing(self._laid, self._given)
+        rows = [row for row, stay in enumerate(self.stays) if stay in merged and arrays[row] != NO_ROW]
+        if not (rows and self.frames and (origin := self.frames[0].origin_lat_lon)):
+            return rows
+        ties = _placements_at(self.stays, origin)[0]
+        ties["array"] = arrays
+        return unproven(belief, ties, self._old_ties(rows, origin), _is_at)
+
+    def _old_ties(self, rows: list[int], origin: tuple[float, float]) -> dict[int, Table]:
+        """Return for each of some stays the last ties of its array."""
+        old, names = _placements_at(self._laid, origin)[0], np.array([stay.tie.array for stay in self._laid])
+        return {row: old[names == self.stays[row].tie.array] for row in rows}
+
     def _take_back_moves(self, belief: Belief, rows: list[int]) -> None:
         """Undo the moves that the last ties showed within the spans of some of the present ones."""
-        laid, self._laid = self._laid, self._given
         if rows and (origin := self.frames[0].origin_lat_lon):
-            old, names = _placements_at(laid, origin)[0], np.array([stay.tie.array for stay in laid])
-            for row in rows:
-                since_s = take_back_move(
-                    belief, belief.ties[[row]], old[names == self.stays[row].tie.array], _is_at
-                )
+            for row, old in self._old_ties(rows, origin).items():
+                since_s = take_back_move(belief, belief.ties[[row]], old, _is_at)
                 self.withdrawn_s = min(self.withdrawn_s, since_s)
+        self._laid = self._given
 
     def _untie(self, belief: Belief) -> None:
         """With no ties left, the map keeps its shape, in a new frame that is not on the Earth."""
