@@ -146,3 +146,10 @@ def test_an_array_with_too_many_ranges_has_its_shortest_gaps_closed():
     ids = np.append(np.arange(0, 1000, 10), 10**6)
     found = merged(as_ranges(RANGE, np.zeros(len(ids), int), ids, ids))
     assert len(found) == 16 and found[-1].tolist() == (0, 10**6, 10**6) and found[-2]["last_id"] == 990
+
+
+def test_a_debt_that_is_dated_after_the_present_is_swept():
+    """A doubt is dated by its receipt, and a core that is behind plans by how far it has located."""
+    (debtors := Debtors()).owe(np.array([3]), 10, 20, since_s=108.0)
+    *waits, sweep = (debtors.begin_sweep(now_s, np.ones(4, bool)) for now_s in range(100, 106))
+    assert waits == [None] * 5 and sweep[list(RANGE.names)].tolist() == [(3, 10, 20)]

@@ -191,7 +191,7 @@ class Debtors:
             return None
         # Any that reach back not much further than the ripe ones cost little more.
         age_s = now_s - owed["seen_s"]
-        chosen = due & (age_s <= 2 * age_s[ripe].max())
+        chosen = due & (age_s <= 2 * age_s[ripe].max(initial=0))
         sweep, self._merged = owed.compress(chosen), owed.compress(~chosen)
         sweep["due_s"] = sweep["due_s"].clip(max=now_s)
         self._sweeping.append(sweep)
