@@ -45,6 +45,7 @@ def tie_file(title="", heading="note", value="", place="-2.33310,34.83320"):
         {"title": "Tokyo Datum", "place": "35.71102,139.28531"},
         {"title": "Australian Geodetic Datum", "place": "-35.28092,149.13001"},
         {"title": "Arc datum"},
+        {"title": "Site survey (Adindan)", "place": BALE},
         {"heading": "system", "value": "Minna_Nigeria_West_Belt", "place": "7.41102,4.28531"},
         *(
             {"title": each, "place": BALE}
@@ -104,6 +105,13 @@ def test_a_file_that_names_another_datum_is_refused(saying):
         {"title": "Hartebeesthoek94 datum", "place": KRUGER},
         {"heading": "town", "value": "Minna", "place": "9.61102,6.58531"},
         {"heading": "name", "value": "Minna"},
+        {"title": "GPS fixes on the WGS datum"},
+        {"title": "World Geodetic System datum"},
+        {"title": "Site: Minna", "place": "9.61102,6.58531"},
+        *(
+            {"heading": each, "value": "Tete", "place": "-15.91102,31.48531"}
+            for each in ("block", "Província")
+        ),
         {"title": "Liberia, north ridge", "place": "6.61102,-9.58531"},
     ],
     ids=str,
@@ -159,3 +167,14 @@ def test_times_by_a_receiver_s_own_count_are_refused():
         refuse_other_epochs([NOW_S - 315_964_782 - 86_400], NOW_S)
     with pytest.raises(InputError, match="rolled over"):
         refuse_other_epochs([NOW_S - 7169 * 86_400], NOW_S)
+
+
+def test_a_title_names_its_datum_above_a_column_with_no_heading():
+    with pytest.raises(InputError, match="datum other than"):
+        parse_ties(f"Survey (Adindan)\n,array,lat,lon\n0,a1,{BALE}\n1,a2,{BALE}\n".encode())
+
+
+def test_a_long_list_of_numbers_where_a_datum_belongs_is_refused_and_does_not_hang():
+    title = f"Coordinate system: {' '.join(map(str, range(1, 60)))} see notes"
+    with pytest.raises(InputError, match="datum other than"):
+        parse_ties(f"{title}\narray,lat,lon\na1,{BALE}\n".encode())

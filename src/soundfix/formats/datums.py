@@ -6,11 +6,12 @@ not converted, because most conversions are themselves good only to some tens of
 
 import contextlib
 import functools
+import itertools
 import re
 import unicodedata
 import warnings
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import pyproj
 from pyproj.aoi import AreaOfInterest
@@ -28,7 +29,8 @@ _OF_HEIGHTS = re.compile(
     r"\b(?:vert|vertical|height|alt|altitude|elev|elevation)\W*(?:datum|crs|srs|srid|epsg)\b[:= ]*[\w:]*"
 )
 _FORM_OF_ANGLES = re.compile(
-    r"^(?:(?:geographic|lat|latitude|long?|longitude|decimal|degrees|dd|dms|utm|zone|\d\d? ?[a-z]?)\b\W*)+$"
+    r"^(?:(?:geographic|lat|latitude|long?|longitude|decimal|degrees|dd|dms|utm|zone"
+    r"|\d\d?(?: ?[a-z])?)\b\W*)+$"
 )
 # `Datum` is also a date in German, Dutch and Swedish. Nothing that has no letters is a datum's name.
 _NO_DATUM = re.compile(
@@ -46,15 +48,15 @@ _OF_ONE_GRID = re.compile(r"Intermediate|-IRF")  # These have that axis, and are
 _GEODETIC_WORDS = {"datum", "gcs", "geogcs", "geogcrs", "crs", "srs", "cs", "utm", "projection", "spheroid"}
 _FILLERS = {"the", "is", "of", "de", "in", "on", "used", "name", "map", "old", "geodetic", "horizontal"}
 # What follows one of these is a place, whatever datum has its name.
-_PLACE = re.compile(
-    r"\b(site|place|town|city|village|district|region|province|state|country|area|location)\b"
-)
+_PLACE = r"site|place|town|city|village|district|region|provinc\w+|state|country|area|location"
+_ENDS_IN_PLACE = re.compile(rf"\b({_PLACE})( name)?\W*$")
+_OF_PLACES = re.compile(rf"\b({_PLACE}|block|section|sector|beat|park|reserve|forest|camp|station|habitat)\b")
 _MOST_WORDS = 4
 _MOST_VALUES = 20  # A column with more different values than this is no list of datums.
 
 
 def refuse_other_datums(
-    titles: Iterable[str], columns: Mapping[str, set[str]], lat: float, lon: float
+    titles: Sequence[str], columns: Mapping[str, set[str]], lat: float, lon: float
 ) -> None:
     """Take the file's titles and headings, the values of the columns that it passes over, and one fix."""
     statements, local = [(title, "") for title in titles], _LocalDatums(lat, lon)
@@ -62,7 +64,7 @@ def refuse_other_datums(
         if len(values) <= _MOST_VALUES:
             statements += [(value, heading) for value in sorted(values)]
     for text, heading in statements:
-        is_of_all = len(columns.get(heading, set()) - {""}) <= 1
+        is_of_all = text in titles or len(columns[heading] - {""}) <= 1
         if _names_another(_plain(text), _plain(heading), is_of_all, local):
             raise InputError(
                 f"the file names a datum other than WGS 84 ({text.strip(' ,;')[:60]!r}), so its places may "
@@ -82,14 +84,18 @@ class _LocalDatums:
             if each.type == PJType.GEOGRAPHIC_2D_CRS:
                 datum = pyproj.CRS.from_epsg(each.code).datum
                 for name in (each.name, datum.name if datum else ""):
-                    words = _words(re.sub(r"\d.*|\(.*", "", name))
-                    self._yearless["".join(word for word in words if word != "datum")].add(each.code)
+                    words = _words(stem := re.sub(r"\d.*|\(.*", "", name).lower())
+                    # With no year, WGS means WGS 84, and not the older datums of that name.
+                    if not _WGS_84.search(stem):
+                        self._yearless["".join(word for word in words if word != "datum")].add(each.code)
 
     def named_in(self, text: str, heading: str, is_of_all: bool) -> Iterator[str]:
         """Yield the codes of those that a title or a cell names. `is_of_all` says that no row differs."""
-        if is_of_all and not _PLACE.search(f"{heading} {text}"):
-            for phrase in (text, *re.split(r"[,;:=|/()\[\]\t]| - ", text)):
-                yield from self._whole.get("".join(_words(phrase)), ())
+        if is_of_all and not _OF_PLACES.search(heading):
+            phrases = re.split(r"[,;:=|/()\[\]\t]| - ", text)
+            for before, phrase in [("", text), *itertools.pairwise(["", *phrases])]:
+                if not _ENDS_IN_PLACE.search(before):
+                    yield from self._whole.get("".join(_words(phrase)), ())
         words = _words(text)
         is_under_heading = not _GEODETIC_WORDS.isdisjoint(_words(heading))
         for start, stop in _runs(len(words)):
