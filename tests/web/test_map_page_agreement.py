@@ -129,7 +129,7 @@ def test_a_test_sound_says_how_many_arrays_heard_it(node, visit):
     heard = {"boot": 1, "seq": 900, "time": now_s, "reliability": 0, "kind": "other"}
     node.ask("POST", "/v1/reports", "\n".join(json.dumps(heard | {"array": name}) for _, name in nearest))
     node.ask("POST", "/v1/test-sounds", f"lat,lon,time\n{lat},{lon},{now_s - 600}\n{lat},{lon},{now_s}\n")
-    said = ["heard by 5 arrays", "not used: no array near it"]
+    said = ["not confirmed: perhaps heard by 5 arrays", "not used: no array near it"]
     page = visit(node.url, OPERATOR, **PHONE)
     expect(page.locator("#sounds li")).to_have_text([re.compile(each) for each in said])
     with ThreadPoolExecutor() as pool:  # The browser's driver has this thread's event loop.

@@ -110,13 +110,6 @@ def test_the_panel_counts_tied_arrays_that_have_never_reported(post, visit):
     expect(visit(post.url, OPERATOR, **PHONE).locator("#figures")).to_contain_text("2more have a tie")
 
 
-@open_bug("no problem names the arrays that have a tie and have never reported")
-def test_a_tied_array_that_has_never_reported_is_named_by_the_site_s_problems(node):
-    beat(node, ["a1"])
-    node.ask("POST", "/v1/ties", ties_file("a1", "a3"))
-    assert "a3" in node.ask("GET", "/v1/problems").body.decode()
-
-
 def test_an_array_opens_though_over_a_thousand_names_contain_its_own(post, visit):
     beat(post, ["7", *(f"{number}7" for number in range(1000, 2100))])
     page = visit(post.url, OPERATOR, **PHONE)

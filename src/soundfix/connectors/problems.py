@@ -1,5 +1,6 @@
 """What is wrong with the site now, as any node can tell from the log. No problem names or places an array."""
 
+import asyncio
 import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -21,7 +22,10 @@ from soundfix.formats.times import format_time
 from soundfix.model.arrays import Ints
 from soundfix.model.calibration import NO_ROW, REGION_LETTER, State
 from soundfix.model.tables import rows_of
+from soundfix.model.tie import newest_by_array
+from soundfix.site.health.needs import LONGEST_MAPPING_S, is_enough_to_map
 from soundfix.store.ledger.settings import Token
+from soundfix.store.queries.traffic import detections_hz, reporting_s
 from soundfix.store.queries.types import Box
 
 FAILING_PREFIX = "failing/"
@@ -33,6 +37,10 @@ RESTORED_KEY = "alerts-restored"
 _UNLIMITED_TOKEN = (
     "The site's first device token may report for any array, so whoever has it can forge a shot anywhere: "
     "limit it or revoke it, with `soundfix token`"
+)
+_NO_MAP = (
+    "Reports keep coming but have made no map, so no shot can be located: `soundfix status` tells an admin "
+    "what to check"
 )
 _DAY_S = 86_400.0
 _UNLIMITED_S = _DAY_S  # A limit needs the arrays' names, so a new site has this long to learn them.
@@ -55,6 +63,7 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
     "unchecked": ("regions", 1800.0, "Positions may be wrong{where}: {count} unconfirmed ({cause})"),
     "crowded": ("regions", 1800.0, "Faint sounds may be missed among so many{where}: {count} crowded"),
     "silent": ("arrays", 900.0, "{count} silent{where}"),
+    "unheard": ("arrays", 900.0, "{count} tied but never heard from: `soundfix ties` names them"),
     "moved": ("arrays", 60.0, "{count} found moved or turned in the last day{where}"),
     "batteries": ("arrays", 900.0, "{count} low on battery{where}: `soundfix arrays --to-visit` lists them"),
     "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
@@ -116,6 +125,7 @@ async def find_signs(service: Service, backup_days: float) -> list[Sign]:
     overview = await service.epochs.overview()
     low, tokens = await service.batteries.low(service.census.absent()), await service.tokens()
     signs = [*_of_regions(service), *_of_arrays(service, overview, low), *_of_nodes(service, backup_days)]
+    signs += await _of_setting_up(service, overview)
     signs += _of_expiries(tokens, service.now_s())
     if service.now_s() > _unlimited_from_s(tokens):
         signs.append(Sign("token", _UNLIMITED_TOKEN))
@@ -149,6 +159,21 @@ def as_problems(signs: Sequence[Sign], locale: Locale) -> list[Problem]:
 async def find_advice(service: Service) -> list[str]:
     """Return what will become a problem unless somebody acts. Raises `Unavailable`."""
     return [_UNLIMITED_TOKEN] * (service.now_s() <= _unlimited_from_s(await service.tokens()) < math.inf)
+
+
+async def _of_setting_up(service: Service, overview: Overview) -> list[Sign]:
+    """A new site has a while to hear from its tied arrays, and to make its first map."""
+    tied, heard = await service.ties.digest(newest_by_array), service.roster.arrays.index
+    num_unheard = await asyncio.to_thread(sum, (array not in heard for array in tied))
+    if overview.frames and not num_unheard:
+        return []
+    if await service.epochs.read(reporting_s, service.now_s()) <= LONGEST_MAPPING_S:
+        return []
+    signs = [Sign("unheard", size=num_unheard)] if num_unheard else []
+    rate_hz = 0.0 if overview.frames else await service.epochs.read(detections_hz, service.now_s())
+    if rate_hz and is_enough_to_map(rate_hz, int((~service.census.absent()).sum())):
+        signs.append(Sign("map", _NO_MAP))
+    return signs
 
 
 def _unlimited_from_s(tokens: Sequence[Token]) -> float:

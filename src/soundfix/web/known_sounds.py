@@ -26,8 +26,8 @@ from soundfix.site.health.unused_sounds import (
 )
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.fix_sets import without
+from soundfix.store.queries.traffic import first_receipt_s
 from soundfix.store.queries.types import MAX_PAGE, Query
-from soundfix.store.segments.directory import END
 from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
 
@@ -165,15 +165,6 @@ def _describe(sound: KnownSound, count: int | None, now_s: float) -> HeardSound 
     if now_s < sound.time + sound.time_accuracy_s + LATEST_RECEIPT_S:
         return HeardSound(sound, count, f"{who} has reported it yet")
     return HeardSound(sound, count, f"not used: {who} near it reported a sound at that time")
-
-
-def first_receipt_s(archive: Archive) -> float | None:
-    """Return when the site's first report came, if any has."""
-    with archive.snapshot():
-        if began_s := archive.horizon().began_s:
-            return began_s
-        first = archive.first_id_since(0.0, END)
-        return None if first == END else float(archive.reports_by_id(first, first + 1)["received_s"][0])
 
 
 def _answer(sounds: FixSet[KnownSound]) -> web.Response:

@@ -6,22 +6,17 @@ import functools
 import logging
 from typing import NoReturn
 
-import numpy as np
 from aiohttp import web
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.health.needs import Needs, find_needs
-from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.traffic import detections_hz, reporting_s
 from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import SERVICE, Calls, reply
 from soundfix.web.condition import stopped_arrays
-from soundfix.web.known_sounds import first_receipt_s
 
 _LOOK_EVERY_S = 60.0
-_RECENT_S = 15.0
-_SAMPLED_REPORTS = 2000
 _NEWS_RATIO = 1.5  # a count that has changed by less is not logged again
 
 _logger = logging.getLogger(__name__)
@@ -61,21 +56,8 @@ async def _look(service: Service) -> Needs:
     overview, ties = await service.epochs.overview(), await newest_ties(service)
     made, stopped = await service.test_sounds.in_force(), stopped_arrays(service, overview)
     present = ~service.census.absent()[: len(stopped)]
-    rate_hz = 0.0 if overview.frames else await service.epochs.read(_detections_hz, service.now_s())
-    began_s = await service.epochs.read(first_receipt_s) if rate_hz else None
-    waited_s = service.now_s() - began_s if began_s else 0.0
+    rate_hz = 0.0 if overview.frames else await service.epochs.read(detections_hz, service.now_s())
+    waited_s = await service.epochs.read(reporting_s, service.now_s()) if rate_hz else 0.0
     return await asyncio.to_thread(
         find_needs, overview, service.roster, present, ties, made.rows, stopped, rate_hz, waited_s
-    )
-
-
-def _detections_hz(archive: Archive, now_s: float) -> float:
-    with archive.snapshot():
-        stop_id = archive.state().next_report_id
-        first_id = archive.first_id_since(now_s - _RECENT_S, stop_id)
-        sample = archive.reports_by_id(max(first_id, stop_id - _SAMPLED_REPORTS), stop_id)
-    return (
-        float((stop_id - first_id) * np.mean(sample["kind"] != HEARTBEAT_KIND) / _RECENT_S)
-        if len(sample)
-        else 0.0
     )

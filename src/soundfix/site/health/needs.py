@@ -32,7 +32,8 @@ _MOST_SPOTS = 3
 _MOST_ARRAYS = 2000  # only the neediest are looked at, which bounds the work on a large site
 _MAPPING_HZ = 0.1  # At this rate an array has the 45 reports that place it within eight minutes.
 _MAPPING = "The first map is being made from {:,.0f} reports a second. It takes a few minutes."
-_LONGEST_MAPPING_S = 900.0
+LONGEST_MAPPING_S = 900.0
+"""A site should have its first map this long after its first report."""
 _STALLED = (
     "Reports have come for {:,.0f} minutes, and have made no map. Check that their times have milliseconds, "
     "and that they are of real sounds. {}"
@@ -114,8 +115,8 @@ def find_needs(
     if num_stopped:
         counts = {"contact": num_stopped, **counts}
     waiting_for = [Need(lack, count, _ADVICE[lack].format(f"{count:,}")) for lack, count in counts.items()]
-    is_busy = "map" in counts and detections_hz >= _MAPPING_HZ * num_present
-    if is_busy and waited_s > _LONGEST_MAPPING_S:
+    is_busy = "map" in counts and is_enough_to_map(detections_hz, num_present)
+    if is_busy and waited_s > LONGEST_MAPPING_S:
         waiting_for[-1] = Need("map", num_present, _STALLED.format(waited_s / 60, waiting_for[-1].advice))
     elif is_busy:
         waiting_for[-1] = Need("map", num_present, _MAPPING.format(detections_hz))
@@ -128,6 +129,11 @@ def find_needs(
         spots = _spots_in_frame(arrays[placed], epoch.frames, weights[placed])
     best = [f"A test sound would help most at {'; then at '.join(map(Spot.words, spots))}."] if spots else []
     return Needs(epoch.number, waiting_for, spots, [need.advice for need in waiting_for] + best)
+
+
+def is_enough_to_map(detections_hz: float, num_arrays: int) -> bool:
+    """Return whether reports come so fast that a first map should take only minutes."""
+    return detections_hz >= _MAPPING_HZ * num_arrays
 
 
 def places_of(epoch: Overview, roster: Roster, ties: Mapping[str, Tie], num_arrays: int) -> Floats:
