@@ -1,6 +1,7 @@
 """A ranger's phone on HTTPS tells the truth over a slow link, and over none."""
 
 import dataclasses
+import json
 import re
 import time
 
@@ -184,3 +185,39 @@ def test_a_shot_that_was_fired_while_the_page_was_closed_raises_the_banner(post,
     slow_down(tab := page.context.new_page(), 100)
     tab.goto(post.url)
     expect(tab.locator("#cue-open")).to_have_text(re.compile(r"^Gunshot, \d+ s ago$"))
+
+
+def test_a_shot_with_no_position_is_not_hidden_by_the_located_incident_that_it_joins(post, visit):
+    (first,) = post.publish(post.line(), regions=[region()])
+    mark(post, first, "false")
+    page = live(visit(post.url, **PHONE))
+    expect(page.locator("#count")).to_have_text("0 incidents")
+    post.publish(post.line(incident=first.incident, **ROUGH))
+    for _ in range(2):
+        expect(rows(page)).to_have_text([re.compile("new since false.*not all located", re.DOTALL)])
+        page.reload()
+    assert "verdict" not in incident(post, first)
+
+
+def test_a_saw_stays_listed_while_it_is_heard_though_it_was_last_located_long_ago(post, visit):
+    (first,) = post.publish(post.line(kind="chainsaw", time=time.time() - 7200), regions=[region()])
+    post.publish(post.line(kind="chainsaw", incident=first.incident, **ROUGH))
+    expect(rows(live(visit(post.url, **PHONE)))).to_contain_text(["not all located"])
+
+
+def test_a_token_of_every_section_stays_signed_in_on_a_busy_site_with_no_ties(post, visit):
+    def large_and_busy(route):
+        script = route.fetch()
+        route.fulfill(response=script, body=re.sub("(MOST_ARRAYS|BUSY_HZ) = ", r"\1 = -", script.text()))
+
+    wish = json.dumps({"role": "viewer", "sections": ["North", "South"]})
+    token = post.ask("POST", "/v1/tokens", wish).json["token"]
+    post.publish(post.line(tied=False), regions=[region(tied=False)])
+    page = live(visit(post.url, f"token={token}", service_workers="block", ignore_https_errors=True))
+    page.route("**/focus.js", large_and_busy)
+    with page.expect_response("**/v1/regions"):
+        page.reload()
+    expect(rows(live(page))).to_have_count(1)
+    with page.expect_response("**/v1/incidents?*") as answer:
+        page.select_option("#span", "86400")
+    assert answer.value.status == 200

@@ -115,4 +115,5 @@ async def get_sections(request: web.Request) -> web.Response:
         for name, section in locale.sections.items()
     ]
     body = {"type": "FeatureCollection", "features": features, "time_zone": str(locale.zone)}
-    return web.Response(body=msgspec.json.encode(body), content_type="application/geo+json")
+    limited = {"limited": True} if own else {}
+    return web.Response(body=msgspec.json.encode(body | limited), content_type="application/geo+json")

@@ -175,7 +175,7 @@ def _comings_and_goings(rows: Table) -> tuple[dict[int, int], dict[int, int], di
 def _summed_up(atlas: Atlas, lines: list[Line], joined: dict[int, int]) -> StoredIncident:
     events = [atlas.restate(line).location for line in lines]
     located = [line for line in lines if line.location.status == "located"]
-    sounds = located or [line for line in lines if line.location.status == "delayed"]
+    sounds = [line for line in lines if line.location.status != "retracted"]
     is_restated = any(event.as_published for event in events)
     return StoredIncident(
         **msgspec.structs.asdict(summarise(events)),

@@ -52,7 +52,7 @@ class StoredIncident(Incident, frozen=True, omit_defaults=True, kw_only=True):
     last_event: str | None = None
     """Of its located events, the one that was the last to be published for the first time."""
     joined_cursor: str | None = None
-    """That of the line by which the last of its located events joined it, or with none its delayed ones."""
+    """That of the line by which the last of its events joined it, whether that is located or delayed."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

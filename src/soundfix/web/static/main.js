@@ -233,8 +233,7 @@ class Page {
     const sections = await api.get("sections");
     this.#map.setSections(sections);
     keepForOffline("sections", sections);
-    const own = sections.features.filter(({ properties }) => properties.own);
-    this.#ranger.offerSections(own.map(({ properties }) => properties.name), own.length < sections.features.length);
+    this.#ranger.offerSections(sections);
     // A summary that a reload has opened began before the section was known.
     this.#summary.load();
     return sections;

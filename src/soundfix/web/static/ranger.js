@@ -47,6 +47,7 @@ export class Ranger {
   #isAwaitedWanted = false;
   #isFilterNew = false;
   #isLimited = false;
+  #isSectionToken = false;
   #loadedBox;
   #loadedChoice;
   /** What the filters were when the list was loaded: in `words`, and as its `span` and the ticked `tones`. */
@@ -87,8 +88,9 @@ export class Ranger {
   }
 
   /** Offer the sections that this token may see, and choose the one that this tab last had. */
-  offerSections(names, isLimited) {
-    this.#isLimited = isLimited;
+  offerSections({ features, limited }) {
+    const names = features.filter(({ properties }) => properties.own).map(({ properties }) => properties.name);
+    [this.#isLimited, this.#isSectionToken] = [names.length < features.length, limited];
     byId("section").append(...names.map((name) => new Option(name)));
     const kept = recall("section");
     Object.assign(byId("section"), { hidden: names.length < 2, value: names.includes(kept) ? kept : "" });
@@ -105,7 +107,8 @@ export class Ranger {
   }
 
   get isLimitedToSections() {
-    return this.#isLimited || Boolean(this.section);
+    // Even a token that lists every section may not ask for a square of an untied map.
+    return this.#isLimited || Boolean(this.section) || (this.#isSectionToken && Boolean(this.#page.focus.query.frame));
   }
 
   #filter() {
@@ -127,9 +130,9 @@ export class Ranger {
     return this.shown.filter(({ isPlaced }) => isPlaced);
   }
 
-  /** The `kind` and the `region_bbox` of those that have only a rough area. */
+  /** The `kind` and the `region_bbox` of those that have a sound with only a rough area. */
   get roughAreas() {
-    return this.shown.map(({ place }) => place).filter(({ status, region_bbox: area }) => status === "delayed" && area);
+    return this.shown.map(({ place, unlocated }) => unlocated.at(-1) ?? place).filter(({ status, region_bbox: area }) => status === "delayed" && area);
   }
 
   /** Keep the list that was last loaded, whatever has been chosen since, for a page that opens with no network. */
@@ -181,7 +184,8 @@ export class Ranger {
     ]);
     for (const mark of marks) store.addMark(mark);
     for (const summary of page.incidents) store.addSummary(summary);
-    for (const line of [...events, ...shots.events]) if (line.status === "delayed" && !line.incident) store.addLine(line);
+    const isInNoSummary = ({ status, incident }) => status === "delayed" && (!incident || store.incidents.get(incident)?.isPlaced);
+    for (const line of [...events, ...shots.events].filter(isInNoSummary)) store.addLine(line);
     return () => {
       store.carryOver(this.selected, this.store);
       if (this.#isFilterNew || query.bbox !== this.#loadedBox) this.#list.release();

@@ -9,6 +9,7 @@ import { isNote, rulingMark } from "./verdicts.js";
 const MAX_LIVE = 3000;
 // Events farther apart than this are never one incident.
 const APART_M = 150;
+const PARTLY_LOCATED = { brief: "not all located", fact: ["Not located", "Some of its sounds have no position, and may have been made elsewhere"] };
 
 /** An event's id is the cursor of its first line. */
 export const idNumber = (id) => parseInt(id.slice(1), 36);
@@ -28,12 +29,12 @@ class Incident {
     return this.place.status === "located";
   }
 
-  /** Work out kind, place, firstS, lastS and their bounds, count, cautions, surest, delayed, cursor and joined. */
+  /** Work out kind, place, firstS, lastS and their bounds, count, cautions, surest, unlocated, delayed, cursor and joined. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
     const parts = [summary, ...newer].filter(Boolean);
-    // As in the service, sounds with no position are only counted once any has one.
+    // As in the service, the place and the kind come from the located sounds, if there are any.
     const located = parts.filter(({ status }) => status === "located");
     const all = located.length ? located : parts;
     // A source may move on in small steps, so a later event that lies elsewhere replaces a sharper one.
@@ -48,7 +49,9 @@ class Incident {
     // As in the service, a saw is not renamed by the sounds that its detectors took for something else.
     this.kind = all.some((each) => each.kind === "chainsaw") ? "chainsaw" : this.place.kind;
     this.firstS = Math.min(...all.map((each) => each.first_time ?? each.time));
-    this.lastS = Math.max(...all.map((each) => each.last_time ?? each.time));
+    // A located incident's summary has neither the times nor the areas of its sounds that have no position.
+    this.unlocated = located.length ? events.filter(({ status }) => status === "delayed") : [];
+    this.lastS = Math.max(...[...all, ...this.unlocated].map((each) => each.last_time ?? each.time));
     const isNew = (event) => !summary || idNumber(event.event) > Number(summary.cursor);
     this.earliestS = Math.min(this.firstS, ...all.map((each) => each.time_earliest ?? Infinity));
     this.latestS = Math.max(this.lastS, ...all.map((each) => each.time_latest ?? -Infinity));
@@ -62,12 +65,13 @@ class Incident {
       may_be: doubts.every(Boolean) && doubts.at(-1),
       may_repeat: all.some((each) => each.possible_repeats || each.may_repeat),
     });
+    if (this.unlocated.length || summary?.unlocated_events) this.cautions.push(PARTLY_LOCATED);
     this.delayed = (!summary || summary.delayed === true) && newer.every((event) => event.delayed);
     this.cursor = newer.reduce(
       (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),
       summary ?? newer[0],
     ).cursor;
-    this.joined = Math.max(...all.map((each) => each.joined ?? Number(each.joined_cursor ?? 0)));
+    this.joined = Math.max(...parts.map((each) => each.joined ?? Number(each.joined_cursor ?? 0)));
   }
 }
 
