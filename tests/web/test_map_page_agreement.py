@@ -135,3 +135,17 @@ def test_a_test_sound_says_how_many_arrays_heard_it(node, visit):
     with ThreadPoolExecutor() as pool:  # The browser's driver has this thread's event loop.
         printed = " ".join(pool.submit(command, node, "test-sounds").result().output.split())
     assert all(each in printed for each in said)
+
+
+@pytest.mark.parametrize("kinds", [("gunshot", "other"), ("chainsaw", "gunshot"), ("gunshot", "chainsaw")])
+def test_an_incident_that_is_followed_live_has_the_kind_that_the_service_gives_it(node, visit, kinds):
+    node.publish(regions=[region()])
+    page = visit(node.url, **PHONE)
+    expect(page.locator("#link")).to_have_text("Live")
+    # The feed brings other kinds only once they are ticked.
+    with page.expect_response(lambda answer: "/v1/feed" in answer.url and "kind=" not in answer.url):
+        page.tap("label:has(#other)")
+    cut_off(page, re.compile("/v1/incidents"))
+    (first,) = node.publish(node.line(500, kind=kinds[0]))
+    node.publish(node.line(560, kind=kinds[1], incident=first.incident))
+    expect(rows(page)).to_contain_text([f"{incident(node, first)['kind'].title()} ×2"])  # noqa: RUF001

@@ -4,6 +4,7 @@
 // by itself, until the service's own summary is fetched. A summary that may have lost an event is `stale`.
 
 import { cautionsOf } from "./cautions.js";
+import { ALERT_KINDS } from "./dom.js";
 import { isNote, rulingMark } from "./verdicts.js";
 
 const MAX_LIVE = 3000;
@@ -46,8 +47,9 @@ class Incident {
     const isStill = (a, b) => a.sort !== "moving" && b.sort !== "moving" && agree(a, b);
     const better = (a, b) => (b.frame !== a.frame ? b : (isStill(a, b) ? sharper : later)(a, b));
     this.place = all.reduce(located.length ? better : later);
-    // As in the service, a saw is not renamed by the sounds that its detectors took for something else.
-    this.kind = all.some((each) => each.kind === "chainsaw") ? "chainsaw" : this.place.kind;
+    // As in the service, the newest shot or saw names it, or else the newest lasting sound, or else the newest.
+    const newestFirst = all.toSorted((a, b) => Number(b.cursor) - Number(a.cursor));
+    this.kind = (newestFirst.find(({ kind }) => ALERT_KINDS.includes(kind)) ?? newestFirst.find(({ sort }) => sort) ?? newestFirst[0]).kind;
     this.firstS = Math.min(...all.map((each) => each.first_time ?? each.time));
     // A located incident's summary has neither the times nor the areas of its sounds that have no position.
     this.unlocated = located.length ? events.filter(({ status }) => status === "delayed") : [];
