@@ -67,7 +67,15 @@ has the limits of the design, of which some are here too because they have such 
 | If a revoked admin's token issues a device token on cut-off replicas, and revokes it there again, that token's given-back reports count. | `cluster/test_given_tokens.py::test_a_revoked_admin_s_token_brings_only_withdrawn_reports_though_it_is_revoked_too` |
 | After a pause, 96 arrays of a province were once taken off a true map as `doubled`. | None. It was seen once on six machines, and is not traced. |
 | A test sound whose reports came late, and which is never located, reads as not used. | `web/test_map_page_crew_links.py::test_a_test_sound_whose_reports_came_late_is_not_called_unused` |
-| No problem names tied arrays that have never reported, or says why a first map is overdue. The page says both. | `web/test_map_page_crew_links.py::test_a_tied_array_that_has_never_reported_is_named_by_the_site_s_problems` |
+| The problem of a first map that is overdue does not name its exact cause, such as times in whole seconds. | None. |
+| If several nodes share a radio server's messages, as four or more do on MQTT, a battery's level flips between the newest and older ones, and so does whether it is listed as low. | `web/test_batteries_on_two_nodes.py::test_a_battery_s_old_level_does_not_come_back_by_the_node_that_missed_the_new_one` |
+| If a ranger changes a TAK marker's type, position or remarks and then puts them back, the next update brings the change back. | `connectors/test_tak_undone_edits.py::test_an_update_does_not_bring_back_an_edit_that_the_ranger_has_undone` |
+| After a busy spell, a moved array's new tie waits for sounds if under three quarters of the arrays have ties, or if the frame is `unconfirmed`. The array keeps its old place until then. | `calibrate/estimator/test_slow_recoveries.py::test_a_new_tie_acts_soon_after_a_busy_spell_where_a_third_of_the_arrays_have_none` |
+| If the first heartbeats of just one or two rebooted arrays are late, their clocks stay wrong by as much until the next fit, up to 15 minutes later. | `calibrate/estimator/test_slow_recoveries.py::test_clocks_that_began_late_are_right_at_a_shot_after_their_second_heartbeats` |
+| If every array of a map from ties was really moved, removing the old ties puts their past at the new places, so keep the old ties. Release 0.8.0 did not have this. | `calibrate/estimator/test_changed_ties.py::test_the_past_of_a_site_that_was_moved_whole_outlasts_its_old_ties` |
+| Clearing a quiet site's ties and undoing that forgets what older sounds had taught, so arrays that sounds had found moved go back to their ties. Release 0.8.0 did not have this. | `calibrate/estimator/test_changed_ties.py::test_what_sounds_taught_outlasts_clearing_the_ties_and_undoing_that` |
+| In one test world with a link 14 s slower, 5 shots stay doubled where release 0.8.0 doubled 3. With debts that lie over 100,000 reports apart 15 do, some with no `may_repeat`. | None. It is not traced, and any change of calibration reorders that world. |
+| For some seconds after a stop of over five minutes, `status` may say that the machines have too little idle time. | None. It was seen once, and the age that it gives is true. |
 
 ### Lost data
 
@@ -84,6 +92,7 @@ has the limits of the design, of which some are here too because they have such 
 | Two nodes that are cut off together [acknowledge the uplinks of the first 20 s](cut-off-pair-acknowledges.md), which are lost if both machines are. | `connectors/test_uplink_copies.py::test_two_nodes_that_reach_no_replica_leave_a_copy_with_the_broker` |
 | Under MQTT 3.1.1, uplinks that a broker's full queue dropped go unreported. | `connectors/test_full_queue_after_a_power_cut.py::test_a_full_queue_is_known_even_if_the_broker_sends_it_twenty_at_a_time` |
 | Decay in a long stored history is unseen until that piece's turn to be read back, which can be a hundred backups later. | None. Reading it all each time would download all of history each day. |
+| If `detect --keep-clips` runs twice with one `--boot` and one folder, a sound with the `seq` and kind of an earlier one gets no clip. Nothing is printed, and its name leads to the earlier sound's audio. | `detect/test_clips_of_two_runs.py::test_each_shot_has_its_clip_though_two_recordings_are_given_one_boot` |
 
 ### Sounds that are missed or mistaken
 
@@ -115,6 +124,10 @@ has the limits of the design, of which some are here too because they have such 
 | A site that is switched on in rain or birdsong takes that for its usual clutter. It can publish false events made of songs, and is marked `deafened` only above about three reports a second an array. | None |
 | Up to two faint sounds in 1,000 are lost under an aircraft, and one in 2,000 of a storm. Over arrays that cannot measure elevation, a faint saw takes half a minute or more, and one in 33 was lost. | None |
 | On a site of over 130 reports a second, a shot that cannot be located gets no line if every node that had read it restarts within 15 s. | None |
+| After over 4,000 false names have reported, newly tied arrays stay out of use, and their shots get no position. Retiring the names mends it. | `districts/test_ties_among_false_names.py::test_newly_tied_arrays_are_given_to_a_calibrator` |
+| On a map from ties, two bursts of reports that fit no one source, soon after a power cut, can take their unmoved hearers out of use until later shots bring them back. | `calibrate/estimator/test_slow_recoveries.py::test_two_bursts_that_fit_no_source_cost_no_array_its_place` |
+| At a busy site, a loud shot from 1 to 2 km beyond the arrays is not located. | `site/test_far_shots_at_a_busy_site.py::test_shots_from_over_a_kilometre_out_are_located` |
+| After a step of the clocks, a shot with too few datable reports [is only announced](undatable-shots-are-only-announced.md), and never gets a position. | `site/test_any_order_hard_worlds.py::test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their_bounds` |
 
 ### Sounds that are late or vague
 
@@ -141,6 +154,9 @@ has the limits of the design, of which some are here too because they have such 
 | Saws teach a map from ties nothing, so a site that has heard only saws has no headings. In a site that is cut into districts, a shot that arrays of two districts heard gets no joint solution. | None |
 | A site of 1,200 arrays or more first tries to link them only after 200 s if there is a chorus, or if no sound links over 3% of them. While its [draft from fixes](../drafts.md) is in force, 0.2 to 0.3% of events are ghosts and about 0.5% twins, and locating takes twice the CPU time. | None |
 | `z` can shift by tens of metres when a busy spell ends. If a third of the arrays are moved one way and tied again during a spell, the frame is renamed, and ellipses are 150 m for about 20 s. | None |
+| With `calibration.true_clocks`, a machine whose own clock is slow holds every position back by about as much. No problem names the machine's clock. | `site/test_slow_machine_clock.py::test_shots_are_located_promptly_whatever_the_machine_s_clock_says` |
+| `soundfix detect` holds each bang's report for about 0.7 s to label it. With that wait, only about 74 to 83% of a busy site's sounds are located within 2 s, where 99% are promised. | `site/test_wait_with_the_detector.py::test_nearly_all_of_a_busy_site_s_sounds_are_located_within_two_seconds` |
+| After a crew's round, or after arrays were swapped, first ellipses can be three to twenty times as large as in release 0.8.0. | None. Each was seen on one seed, and is not traced. |
 
 ### Waits
 
@@ -163,6 +179,9 @@ has the limits of the design, of which some are here too because they have such 
 | A single node stops, and asks for a restore, if locating or calibration needs a segment that is past rebuilding. | `cluster/test_spare.py::test_a_single_node_goes_on_though_a_lost_segment_has_reports_that_it_has_yet_to_judge` |
 | Resuming feed clients share no work if their filters all differ or their tokens have sections, so a large crowd of them may stay behind. That is listed as a problem. | None. It was found by reading, and takes a thousand clients. |
 | On full cores, new ties wait 8 to 18 s behind the estimator, and shots meanwhile go by the old ones. | None. It takes a full machine. |
+| A replica that returns after a spare has taken its place never gets that place back. If the spare stands beside another replica, one location then holds the majority with no warning, and its loss stops the site. | `cluster/test_spares_after_outages.py::test_no_building_is_left_with_the_majority_after_another_building_s_outage` |
+| A replica that can call the others but cannot be called, as behind a new firewall, is removed and joins again without end. No spare takes its place, so the next failure of a replica stops a site of three. | `cluster/test_spares_after_outages.py::test_a_spare_replaces_a_replica_that_can_call_the_others_but_cannot_be_called` |
+| A sender that shuts down its own side of the connection after a request, as `ncat` does, gets no answer, and its reports may not be stored. | `web/test_half_closed_requests.py::test_a_sender_that_has_shut_down_its_own_side_is_answered` |
 
 ### Size and cost
 
@@ -300,11 +319,13 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Damage to an index hid an event from searches until the daily check](damaged-index-hides-event.md)
 - [Many dated ties that were worse than they claimed stalled the calibrator](dated-rough-ties-stall-calibrator.md)
 - [A survey in a datum with no year was stored as WGS 84](datum-with-no-year-is-read-as-wgs84.md)
+- [The check for datums with no year refused good files, passed wrong ones, and could hang](datums-with-no-year-were-misjudged.md)
 - [A withdrawal retracted a real shot if the backfill's process had ever died](dead-backfill-loses-corrected-shot.md)
 - [With a dead microphone, wrong directions had a high reliability](dead-microphone-gives-sure-wrong-bearings.md)
 - [One tool's name that could not be looked up stopped the alerts to all](dead-name-server-stops-other-tools.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](deaf-to-broker-after-pause.md)
 - [A second look merged the shots of a volley, on a quiet site with slow detectors](deaf-volley-is-merged.md)
+- [A debt that was dated after the core's present made the backfill raise](debt-dated-ahead-crashes-core.md)
 - [A degraded region turned healthy at a takeover](degraded-region-healthy-at-takeover.md)
 - [A `delayed` line stood for ever while any array was late](delayed-line-never-settled.md)
 - [A restart forgot the `delayed` lines](delayed-never-resolved.md)
@@ -454,6 +475,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [After a long outage, live alerts waited until fewer than 4,000 older ones were left](live-alerts-wait-behind-backlog.md)
 - [Live reports of a clock that was set back waited behind backlogs](live-reports-wait-for-backlog.md)
 - [One old frame made a radio server's live uplinks wait](live-uplinks-wait-for-backlog.md)
+- [A shot with no position vanished into the located incident that it joined](located-incident-hides-a-shot-with-no-position.md)
 - [One uplink after a pause made a cut-off node acknowledge all that it had withheld](lone-uplink-passes-for-a-full-window.md)
 - [Detectors that are deaf for long hide the second of two close shots](long-dead-time-hides-a-shot.md)
 - [After half an hour, one engine became a new incident every minute](long-engine-alerts-every-minute.md)
@@ -684,6 +706,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Removed nodes kept their share of a broker's uplinks](removed-nodes-swallow-uplinks.md)
 - [After a restore, a removed replica took its vote back](removed-replica-returns-after-restore.md)
 - [A replica that the operator had removed voted again](removed-replica-takes-its-vote-back.md)
+- [Removing a tie took back a real move](removed-tie-undoes-a-proven-move.md)
 - [A map from ties kept what removed ties had told it](removed-ties-stay-in-force.md)
 - [A renamed table neither corrected nor retracted what it had sent](renamed-table-amends-nothing.md)
 - [A renewed certificate was not used, and the old one expired](renewed-certificate-unused.md)
@@ -927,6 +950,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Many ties put the ends of a wide site 14 m out](tilt-shortened-a-wide-site.md)
 - [A radio with time slots lost, doubled and misdated shots](time-slots-lock-the-lags.md)
 - [A tie with `accuracy_m` 1e-300 crashed the calibrator](tiny-accuracy-crashes-calibrator.md)
+- [A token that listed every section was signed out on a busy site with no ties](token-of-every-section-is-signed-out.md)
 - [Reports had no token for a day after an old node was removed](tokens-unrecorded-after-upgrade.md)
 - [After a takeover, a tool missed a saw's sounds of another kind](tool-misses-other-kinds.md)
 - [After an upgrade from 0.4.0 a webhook ended 11-51 m from an incident's position](tools-keep-old-release-s-positions.md)
@@ -945,6 +969,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Two tests failed once on a full machine](two-tests-raced-the-machine.md)
 - [A report that two tokens brought was withdrawn with the first](two-tokens-one-withdrawn.md)
 - [An array was called calibrated at a wrong tie that no sound had checked (fixed)](unchecked-tie-called-calibrated.md)
+- [Shots that no clock can date are only announced (open)](undatable-shots-are-only-announced.md)
 - [An undo of ties that a later set had replaced made an empty version](undo-makes-an-empty-version.md)
 - [An undo of ties was refused as if its version did not exist](undo-misses-its-set.md)
 - [Undoing a restore read only one replica's log](undo-reads-one-log.md)
