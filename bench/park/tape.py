@@ -15,14 +15,19 @@ def reels(folder):
     return sorted(folder.glob("*.reel"))
 
 
-async def witness(site, folder):
+async def witness(site, folder, start_s=0.0):
+    """Prints each node that it uses, since a slow one would spoil the whole score."""
     folder.mkdir()
+    url = None
     async with site.client() as client, contextlib.aclosing(client.follow_bytes("0")) as pieces:
         for number in itertools.count():
             with (folder / f"{number:05d}.reel").open("wb") as reel:
                 while reel.tell() < REEL_BYTES:
                     if isinstance(piece := await anext(pieces), bytes):
                         reel.write(b"%b%.6f\n%b" % (_SEEN, time.time(), piece))
+                    if url != client.url:
+                        url = client.url
+                        print(f"{time.time() - start_s:.1f} s: the witness follows {url}", flush=True)
 
 
 def read(reel):

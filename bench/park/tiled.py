@@ -59,7 +59,8 @@ def follow(site, stage, num_clients, folder, num_jobs):
         ProcessPoolExecutor(max(num_groups + 2, len(site.urls)), _SPAWN) as clients,
     ):
         groups = [range(first, num_clients, num_groups) for first in range(num_groups)]
-        following = [clients.submit(record.run, until_s, tape.witness, site, folder / "feed")]
+        witnessing = (tape.witness, site, folder / "feed", stage.start_unix_s)
+        following = [clients.submit(record.run, until_s, *witnessing)]
         following += [
             clients.submit(record.run, until_s, record.watch_areas, site, each, folder) for each in groups
         ]

@@ -211,6 +211,11 @@ class Client:
                     if news is not None:
                         yield news
 
+    @property
+    def url(self) -> str:
+        """The node that it uses at present."""
+        return self._urls[0]
+
     async def follow_bytes(
         self, after: str | None = None, **filters: str | None
     ) -> AsyncGenerator[bytes | Lost, None]:
