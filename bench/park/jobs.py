@@ -86,14 +86,16 @@ class Worker:
         heard, stage = heard_in(self.districts, district), self.districts.stage
         scored = [name for name in heard.dtype.names if name != "array_time_s"]
         np.save(self.folder / f"heard/{district}.npy", repack_fields(heard[scored]))
-        # The slowest few are still on the radio when the site is asked what it has stored.
-        due = heard[heard["received_s"] < stage.start_unix_s + stage.scenario.end_s + SETTLE_S - PROMISE_S]
         names = np.array([zlib.crc32(name.encode()) for name in stage.fleet.names])
-        keys = keys_of(names[due["array"]], due["boot"], due["seq"], due["array_time_s"])
-        np.save(self.folder / f"sent/{district}.npy", np.sort(keys))
+        keys = keys_of(names[heard["array"]], heard["boot"], heard["seq"], heard["array_time_s"])
+        # The slowest few may still be on the radio when the site is asked what it has stored.
+        due = heard["received_s"] < stage.start_unix_s + stage.scenario.end_s + SETTLE_S - PROMISE_S
+        np.save(self.folder / f"sent/{district}.npy", np.sort(keys[due]))
+        np.save(self.folder / f"not_due/{district}.npy", np.sort(keys[~due]))
 
     def compare_keys(self, number):
-        """In one range of keys, the reports that were sent, not stored, and stored twice."""
+        """In one range of keys, the reports that were due, not stored, stored twice, stored before they
+        were due, and stored though nobody sent them."""
         low, high = (np.uint64((2**64 - 1) * each // NUM_KEY_RANGES) for each in (number, number + 1))
 
         def keys_in(name):
@@ -103,7 +105,9 @@ class Worker:
 
         sent, stored = keys_in("sent"), keys_in("stored")
         absent = stored.searchsorted(sent) == stored.searchsorted(sent, side="right")
-        return len(sent), np.count_nonzero(absent), np.count_nonzero(np.diff(stored) == 0)
+        others = stored[sent.searchsorted(stored) == sent.searchsorted(stored, side="right")]
+        early = np.isin(others, keys_in("not_due"))
+        return len(sent), *map(np.count_nonzero, (absent, np.diff(stored) == 0, early, ~early))
 
     def index(self, reel):
         """Replaces the reel by its blocks and index, and returns its regions' states."""

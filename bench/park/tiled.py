@@ -30,7 +30,7 @@ _SPAWN = multiprocessing.get_context("spawn")
 
 
 def workers(stage, folder, count):
-    for name in ("heard", "sent", "stored", "waits", "result"):
+    for name in ("heard", "sent", "not_due", "stored", "waits", "result"):
         (folder / name).mkdir(parents=True, exist_ok=True)
     return ProcessPoolExecutor(count, _SPAWN, jobs.start, (stage, folder))
 
@@ -105,14 +105,15 @@ def judge(stage, folder, num_jobs):
         since_s, homes = cold_start_end_s(world, maps), homes_of(world, maps, regions)
         scoring = partial(jobs.do, Worker.score, maps=fits, since_s=since_s, homes=homes)
         tallies = pool.map(scoring, range(Districts(stage).count))
-        sent, lost, twice = np.sum(list(compared), axis=0).tolist()
-        print(f"Reports: {sent:,} sent, {lost} not stored, {twice} twice", flush=True)
+        sent, lost, twice, early, unsent = np.sum(list(compared), axis=0).tolist()
+        print(f"Reports: {sent:,} sent, {lost} not stored, {twice} twice, {unsent} that nobody sent")
+        print(f"  and {early} were stored that were not yet due", flush=True)
         figures = map_figures(world, maps) | region_figures(
             folder / "result/regions.jsonl", world, maps, regions
         )
         breaches, flow = feed_figures(folder, window_edges_s(world))
         figures |= pooled(list(tallies), breaches) | flow
-    figures |= {"reports.sent": sent, "reports.lost": lost, "reports.twice": twice}
+    figures |= {"reports.sent": sent, "reports.lost": lost, "reports.twice": twice, "reports.unsent": unsent}
     figures = {name: float(value) for name, value in figures.items() if not np.isnan(value)}
     (folder / "figures.json").write_text(json.dumps(figures))
     print(render(figures, stage.scenario.name), end="\n\n")

@@ -110,7 +110,7 @@ def spoiled(world):
 
 def test_tiles_give_the_figures_of_the_whole(stage, world, tmp_path):
     result = spoiled(world)
-    for name in ("heard", "sent", "stored", "result", "feed"):
+    for name in ("heard", "sent", "not_due", "stored", "result", "feed"):
         (tmp_path / name).mkdir()
     whole = result.score(world, tmp_path / "result")
     for number, lines in enumerate(np.array_split(result.locations, 3)):
@@ -123,9 +123,11 @@ def test_tiles_give_the_figures_of_the_whole(stage, world, tmp_path):
         worker.hear(district)
         keys = np.load(tmp_path / f"sent/{district}.npy")
         np.save(tmp_path / f"stored/{district}.npy", np.append(keys[2:], keys[-1]))
+    np.save(tmp_path / "stored/invented.npy", np.array([1, 2, 3], np.uint64))
 
     figures = tiled.judge(stage, tmp_path, 1)
     assert (figures["reports.lost"], figures["reports.twice"]) == (10, 5)
+    assert figures["reports.unsent"] == 3
     for name in (
         "misses.all",
         "ghosts.ever",
