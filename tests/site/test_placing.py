@@ -35,12 +35,12 @@ class Site:
 
     def settle(self):
         for _ in range(12):
-            before = self.placing
+            before = self.placing, dict(self.jobs)
             self.look()
             for seat, nodes in self.placing.items():
                 assert len(set(nodes)) == len(nodes)
                 self.jobs[seat] = replace(self.jobs[seat], holder=nodes[0], ready=nodes[1:])
-            if self.placing == before:
+            if (self.placing, self.jobs) == before:
                 return
         raise AssertionError("the placing never settles")
 

@@ -83,7 +83,8 @@ class CalibratorRole:
         is_yielding = any(each.is_yielding for each in self._supervisors.get(seat, ()))
         # After a power cut, the first nodes to start must not take all the others' districts.
         presence, listed = self._node.presence, self._state.placing.get(seat)
-        is_kept = seat != SEAT and listed and presence.peers.is_awaited(listed[0], time.monotonic())
+        is_others = seat != SEAT and listed and listed[0] != presence.name
+        is_kept = is_others and listed and presence.peers.is_starting(listed[0], time.monotonic())
         # Nor must the last nodes that are left. The placing gives them as many as their memory holds.
         is_given = seat == SEAT or (listed or [])[:1] == [presence.name] or not presence.lacks_most_nodes()
         return ((presence.ready and is_given) or self._is_own(seat)) and not is_yielding and not is_kept

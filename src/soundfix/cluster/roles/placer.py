@@ -44,6 +44,7 @@ _ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a cor
 _READY_WITHIN_S = 60.0
 # A holder's core is late once it has been so far behind for so long, which no single step explains.
 _LATE_S, _LATE_FOR_S = 0.4, 0.7
+_MOVE_WITHIN_S = 30.0  # A district that its new node has not taken by then stays where it is.
 _RELIEVE_EVERY_S = 6.0  # By then the times that are measured show the last part that was handed over.
 # A district that is making its first map takes all the time that it can get, and soon needs far less. So its
 # measured time counts only up to this many times what is expected.
@@ -70,6 +71,8 @@ class Placer:
         """By node that holds a part whose core is behind."""
         self._unready_since_s: dict[tuple[str, SeatName], float] = {}
         """By node and part's seat, where that node is listed but neither holds it nor is ready to."""
+        self._moved: dict[SeatName, tuple[int, float]] = {}
+        """By seat that was placed away from its holder: that holder's term, and when."""
 
     async def work(self, tenure: Tenure) -> NoReturn:
         """Place seats for one term as leader."""
@@ -156,7 +159,12 @@ class Placer:
         jobs = {seat: self._job(seat, able[seat_kind(seat)], beats) for seat in self._state.seats}
         for node, seat in self._overdue(jobs, now_s):
             jobs[seat] = replace(jobs[seat], able=set(jobs[seat].able) - {node} or jobs[seat].able)
-        return await asyncio.to_thread(placed, self._state.placing, jobs, machines, may_move, may_relieve)
+        terms = {name: seat.term for name, seat in self._state.seats.items()}
+        nodes = await asyncio.to_thread(placed, self._state.placing, jobs, machines, may_move, may_relieve)
+        for seat, job in jobs.items():
+            if not job.is_moving and job.holder in job.able and nodes.get(seat, [])[:1] != [job.holder]:
+                self._moved[seat] = terms[seat], now_s
+        return nodes
 
     def _overdue(self, jobs: dict[SeatName, Job], now_s: float) -> list[tuple[str, SeatName]]:
         """Return the nodes to pass over for a part, each with its seat."""
@@ -182,6 +190,7 @@ class Placer:
         busy_cores = usage.speed * usage.busy_cores.get(name, 0.0)
         if seat_number(name) and not is_part and not self._state.stored_epoch:
             demand = demand._replace(cores=_FIRST_MAP_CORES)
+        moved_term, moved_s = self._moved.get(name, (0, -math.inf))
         return Job(
             is_part=is_part,
             cores=max(
@@ -194,6 +203,7 @@ class Placer:
             is_heavy=is_part and demand.cores > HEAVY_CORES,
             is_starting=self._is_starting(),
             stays=name in (LEADER, CALIBRATOR),
+            is_moving=not is_part and seat.term == moved_term and time.monotonic() < moved_s + _MOVE_WITHIN_S,
         )
 
 

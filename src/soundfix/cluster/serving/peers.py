@@ -78,6 +78,8 @@ class _Peer:
     """How long this node had gone on beating without it, when its last beat came."""
     excused_s: float = 0.0
     """How much of its silence since then is put down to the log."""
+    has_been_able: bool = False
+    """Whether any of its beats has said that it can calibrate."""
 
     @property
     def due_s(self) -> float:
@@ -110,6 +112,7 @@ class Peers:
         """Take a beat that was sent a moment ago."""
         peer = self._peers.setdefault(beat.node, _Peer(beat, now_s))
         peer.beat, peer.heard_s, peer.late_s = beat, now_s, self._own_beats_s[0] - peer.due_s
+        peer.has_been_able |= CALIBRATOR in beat.able
         if beat.node == self._name:
             self._own_beats_s.append(now_s)
         peer.offsets_s.append(beat.wall_s - now_s)
@@ -143,6 +146,11 @@ class Peers:
     def is_awaited(self, node: str, now_s: float) -> bool:
         """Return whether a node may only be starting later than this one, as after a power cut."""
         return node not in self._peers and now_s < self._began_s + _AWAITED_S
+
+    def is_starting(self, node: str, now_s: float) -> bool:
+        """Return the same, but until that node has also said that it can calibrate."""
+        has_started = node in self._peers and self._peers[node].has_been_able
+        return not has_started and now_s < self._began_s + _AWAITED_S
 
     def other_is_able(self, seat: SeatName, now_s: float) -> bool:
         """Return whether another node could take a seat of this kind."""

@@ -28,6 +28,7 @@ _WARM_SHARE = 0.35  # A warm one does not search either.
 _SHED_SHARE = 0.3
 _WORTH_A_MOVE = 1.25  # Work moves when its node is this much more strained than the new one would be.
 _STRAINED = 0.7  # A district leaves only a node with more strain than this.
+_CROWDED = 1.5  # Nor unless its districts take so many times as large a share as the new node's would.
 _FULL_MEMORY = 0.85  # No more than this share of a node's memory is used while another node has room.
 # A node sheds standbys while its parts strain it above the first, and takes one on only up to the second.
 _SHED_ABOVE = 1.0
@@ -72,6 +73,8 @@ class Job:
     """Whether the site is in its cold start, when a district that moved would have to begin again."""
     stays: bool = False
     """Whether its holder keeps it for as long as it can, because it has duties to the whole site."""
+    is_moving: bool = False
+    """Whether it is a district that has just been placed elsewhere, and has yet to be taken over there."""
 
 
 def placed(
@@ -122,11 +125,11 @@ def placed(
 def _still_standing(listed: list[str], job: Job) -> list[str]:
     """Return a seat's nodes, less those that are lost or have been relieved."""
     nodes = [node for node in listed if node in job.able]
-    is_awaited = job.is_part and not job.stays and nodes and nodes[0] == listed[0]
+    is_awaited = (job.is_part or job.is_moving) and not job.stays and nodes and nodes[0] == listed[0]
     if job.holder is not None and job.holder in job.able and not is_awaited:
         nodes = [job.holder, *(node for node in nodes if node != job.holder)]
     is_settled = nodes[:1] == [job.holder] and all(node in job.ready for node in nodes[1:2])
-    return nodes[:2] if is_settled else nodes
+    return nodes[:2] if is_settled or not job.is_part else nodes
 
 
 class _Move(NamedTuple):
@@ -250,7 +253,7 @@ class _Placer:
             (self._all_cores[each] - self._part_cores[each] + more) / self._machines[each].cores
             for each, more in ((node, 0.0), (other, job.cores))
         )
-        return not job.is_starting and self._strain(node, job) > _STRAINED and own > _WORTH_A_MOVE * theirs
+        return not job.is_starting and self._strain(node, job) > _STRAINED and own > _CROWDED * theirs
 
     def _least_strained(self, seat: str, rank: int) -> str | None:
         """Return the best node to add to a seat. A standby is judged as if the holder's node were lost."""
