@@ -25,6 +25,7 @@ INNER_LAYERS = {
         "children",
         "helpers",
         "vitals",
+        "processors",
         "tasks",
         "errors",
     ],

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from soundfix.cli.status import _capacity, _state
+from soundfix.cluster import processors
 from soundfix.cluster.roles import placer
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.cores import CoreRole
@@ -208,18 +209,18 @@ def test_a_machine_offers_no_more_than_its_container_allows(monkeypatch, tmp_pat
 
 
 def test_a_machine_offers_only_the_time_that_its_host_leaves_it(monkeypatch, tmp_path):
-    monkeypatch.setattr(usage, "_STAT", tmp_path / "stat")
+    monkeypatch.setattr(processors, "_STAT", tmp_path / "stat")
     monkeypatch.setattr(usage, "_CGROUP", tmp_path)
     monkeypatch.setattr(usage.os, "sched_getaffinity", lambda _: range(4))
     machine = usage.ThisMachine(runs_etcd=False)
     for ticks in range(0, 20_000, 1000):
-        usage._STAT.write_text(
+        processors._STAT.write_text(
             "".join(f"cpu{n} {2 * ticks} 0 0 {ticks} 0 0 0 {ticks} 0 0\n" for n in range(4))
         )
         found = machine()
     assert 0.2 < found.stolen_share < 0.5 and found.cores <= 4 * (1 - found.stolen_share)
     for burst in range(1, 6):
-        usage._STAT.write_text(f"cpu0 {8 * ticks} 0 0 {4 * ticks} 0 0 0 {10**6 * burst} 0 0\n")
+        processors._STAT.write_text(f"cpu0 {8 * ticks} 0 0 {4 * ticks} 0 0 0 {10**6 * burst} 0 0\n")
         assert machine().stolen_share < 0.5
 
 

@@ -12,7 +12,7 @@ from tests.support.store.ledgers import START_S
 def test_a_district_waits_only_while_half_of_the_nodes_are_down(monkeypatch, tmp_path, num_down):
     with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
         cluster.start()
-        cluster.until(lambda: cluster.holder("calibrating"))
+        cluster.run(3)  # Every node has then heard that the others can calibrate.
         service = cluster.holder("calibrating").service
         service._presence.nodes = [f"n{number + 1}" for number in range(3 + num_down)]
         service._state.set_seats(CALIBRATOR, [1, 2, 3])

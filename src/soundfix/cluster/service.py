@@ -125,6 +125,7 @@ class Service(SendersApi, HistoryApi):
         host = HostNode(replica, presence, census, metrics, prepare)
         if spare_cpus := options.spare_cpus:
             spare_cpus.is_node_late, spare_cpus.mapping_share = self.lag.needs_cpus, host.precedence.cpu_share
+            spare_cpus.pause_s = lambda: self.lag.pause_s
         holds = functools.partial(must_hold_old_debts, presence, census, usages, host.precedence)
         surroundings = Surroundings(replica, presence, census, metrics, tail, holds_old_debts=holds)
         self._core: CoreRole = CoreRole(surroundings, options.start_worker)

@@ -3,21 +3,24 @@
 A low priority is not enough. Linux seeks no free processor for a waking task while all are busy, even with
 idle-policy work, so two cores wait on one processor while a district has the next to itself. The node
 therefore measures how long its cores wait, and tells its background processes how many processors to use.
-See journal/order-of-priority.md.
+While those are too few, as after an outage, it lends them others that are seen to stand idle.
+See journal/order-of-priority.md and journal/lending-idle-processors.md.
 """
 
 import asyncio
 import contextlib
 import ctypes
 import math
+import operator
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
 from soundfix.cluster import children
+from soundfix.cluster.processors import processor_times_s
 
 _VARIABLE = "SOUNDFIX_SPARE_CPUS_FILE"  # It names the node's file, of one byte: how many to leave alone.
 _PAUSE = 255
@@ -34,6 +37,15 @@ _PRESSED_SHARE = 0.5
 # Live work is never left more processors than the cores use, with this margin and these for the node.
 _MARGIN, _SERVING_CPUS = 1.25, 1.5
 _PAUSED_SHARE = 0.9  # A paused process still runs for the rest of the time, so that it follows the clocks.
+# The background is behind once its processors have been idle for less than this share, for so long. A settled
+# site's rounds and jobs end sooner. It has caught up once they have been idle for the next share and time.
+_FULL_SHARE, _BEHIND_S = 0.05, 8.0
+_CAUGHT_UP_SHARE, _CAUGHT_UP_S = 0.15, 4.0
+# So many processors' worth must stay idle where only live work runs: for a loan to begin, and for it to last.
+_IDLE_TO_LEND, _IDLE_TO_GO_ON = 0.5, 0.25
+_AMPLE_IDLE = 1.0  # With so much idle, the cores wait for the machine's host, and not for want of processors.
+_PAUSE_TO_LEND_S, _PAUSE_TO_GO_ON_S = 0.012, 0.018  # The node's timers may be so late, on average.
+_IDLE_MEMORY_S = 2.0
 
 
 class Allowance:
@@ -57,8 +69,7 @@ class Allowance:
         """
         # On a large machine, other programs are the cause of any wait.
         free = self._all - math.ceil(_MARGIN * ran_s / span_s + _SERVING_CPUS)
-        waiting = waited_s / ran_s if ran_s > _BUSY_CORES * span_s else 0.0
-        waiting = math.inf if is_node_late else waiting
+        waiting = math.inf if is_node_late else _waiting(span_s, ran_s, waited_s)
         self._calm_s = self._calm_s + span_s if waiting < _CALM else 0.0
         if self.num_cpus <= 1 and free <= 1:
             self.num_cpus = int(waiting <= (_STARVED if self.num_cpus else _CROWDED))
@@ -75,6 +86,45 @@ class Allowance:
             self.num_cpus = min(self.num_cpus, max(free, 1))
 
 
+class Loan:
+    """The processors that the background has beyond its `Allowance`, while it is behind. No I/O.
+
+    Live work wakes on any processor, so the background gets only what that leaves of each. Time that a host
+    steals is not idle, so it is never lent.
+    """
+
+    def __init__(self, num_cpus: int) -> None:
+        self.num_cpus = 0
+        self._idle = [0.0] * num_cpus
+        """By processor, the share of the last few seconds."""
+        self._behind_s = self._caught_up_s = 0.0
+
+    def look(
+        self, span_s: float, idle_s: Sequence[float], allowed: int, waiting: float, pause_s: float
+    ) -> None:
+        """Take how long each processor was idle. The background has the last `allowed`, and those lent.
+
+        `waiting` is the cores' wait over their running time, and `pause_s` is how late the node's timers are.
+        """
+        gain = min(span_s / _IDLE_MEMORY_S, 1.0)
+        # An operator may take processors from a running node.
+        self._idle = [old + gain * (new / span_s - old) for old, new in zip(self._idle, idle_s, strict=False)]
+        num_live = max(len(self._idle) - allowed - self.num_cpus, 0)
+        live, own = self._idle[:num_live], self._idle[num_live:]
+        own_share = sum(own) / len(own) if own else 0.0
+        self._behind_s = self._behind_s + span_s if own_share < _FULL_SHARE else 0.0
+        self._caught_up_s = self._caught_up_s + span_s if own_share > _CAUGHT_UP_SHARE else 0.0
+
+        def has_room(idle: float, least_idle: float, most_pause_s: float) -> bool:
+            return pause_s < most_pause_s and idle > (least_idle if waiting < _STARVED else _AMPLE_IDLE)
+
+        is_needless = self._caught_up_s >= _CAUGHT_UP_S
+        if self.num_cpus and (is_needless or not has_room(sum(live), _IDLE_TO_GO_ON, _PAUSE_TO_GO_ON_S)):
+            self.num_cpus, self._behind_s, self._caught_up_s = self.num_cpus - 1, 0.0, 0.0
+        elif self._behind_s >= _BEHIND_S and has_room(sum(live[:-1]), _IDLE_TO_LEND, _PAUSE_TO_LEND_S):
+            self.num_cpus, self._behind_s = self.num_cpus + 1, 0.0
+
+
 class SpareCpus:
     """The node's side. Make it before any child process."""
 
@@ -82,6 +132,8 @@ class SpareCpus:
         self.is_node_late: Callable[[float], bool] = lambda _: False
         self.mapping_share: Callable[[float], float] = lambda _: 0.0
         """As in `Allowance.look`. Both are given the monotonic time."""
+        self.pause_s: Callable[[], float] = lambda: 0.0
+        """As in `Loan.look`."""
         self._file = os.memfd_create("spare-cpus")
         os.pwrite(self._file, b"\0", 0)
         os.environ[_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._file}"
@@ -89,18 +141,36 @@ class SpareCpus:
     async def run(self) -> NoReturn:
         """Watch the cores and the node until cancelled."""
         num_cpus = len(os.sched_getaffinity(0))
-        allowance, looked_s, before, wait_s = Allowance(num_cpus), time.monotonic(), _core_times_s(), _LOOK_S
+        allowance, loan, wait_s = Allowance(num_cpus), Loan(num_cpus), _LOOK_S
+        looked_s, before, idle_before_s = time.monotonic(), _core_times_s(), processor_times_s()["idle"]
         while True:
             await asyncio.sleep(wait_s)
-            span_s, times_s = time.monotonic() - looked_s, _core_times_s()
+            span_s, times_s, idle_s = (
+                time.monotonic() - looked_s,
+                _core_times_s(),
+                processor_times_s()["idle"],
+            )
             both = times_s.keys() & before.keys()
             each_s = [(times_s[pid][0] - before[pid][0], times_s[pid][1] - before[pid][1]) for pid in both]
             ran_s, waited_s = sum(ran for ran, _ in each_s), harmful_wait_s(span_s, each_s)
-            allowance.look(span_s, ran_s, waited_s, self.is_node_late(looked_s), self.mapping_share(looked_s))
-            left = min(num_cpus - allowance.num_cpus, _PAUSE - 1) if allowance.num_cpus else _PAUSE
+            is_late = self.is_node_late(looked_s)
+            allowance.look(span_s, ran_s, waited_s, is_late, self.mapping_share(looked_s))
+            loan.look(
+                span_s,
+                list(map(operator.sub, idle_s, idle_before_s)),
+                allowance.num_cpus,
+                _waiting(span_s, ran_s, waited_s),
+                math.inf if is_late else self.pause_s(),
+            )
+            allowed = min(allowance.num_cpus + loan.num_cpus, num_cpus)
+            left = min(num_cpus - allowed, _PAUSE - 1) if allowed else _PAUSE
             os.pwrite(self._file, bytes([left]), 0)
-            looked_s, before = looked_s + span_s, times_s
+            looked_s, before, idle_before_s = looked_s + span_s, times_s, idle_s
             wait_s = _LOOK_S if left or ran_s > _BUSY_CORES * span_s / 2 else _QUIET_LOOK_S
+
+
+def _waiting(span_s: float, ran_s: float, waited_s: float) -> float:
+    return waited_s / ran_s if ran_s > _BUSY_CORES * span_s else 0.0
 
 
 def harmful_wait_s(span_s: float, cores_s: list[tuple[float, float]]) -> float:

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from soundfix.cluster import children
+from soundfix.cluster.processors import processor_times_s
 from soundfix.cluster.serving import offloading
 from soundfix.cluster.serving.replica import Replica
 from soundfix.site.balancing.capacity import Capacity, NodeLoad, capacity_of
@@ -37,9 +38,6 @@ _LEAST_SHARE = 0.25  # However small a machine is, its seats get this share of i
 _PROBE = random.Random(0).randbytes(8000).hex().encode()
 _PROBE_S = 0.55e-3
 _PROBES = 60
-# The columns of a processor's line in /proc/stat. One that waits for a disk is idle.
-_COLUMNS = {"busy": (1, 2, 3, 6, 7), "idle": (4, 5), "stolen": (8,)}
-_STAT = Path("/proc/stat")
 _CGROUP = Path("/sys/fs/cgroup")
 
 Hardware = Callable[[], Usage]
@@ -89,7 +87,7 @@ class ThisMachine:
         cpu_s = {
             "node": own_s,
             "etcd": children.cpu_s("etcd"),
-        } | _processors_s()
+        } | {state: sum(each_s) for state, each_s in processor_times_s().items()}
         rates = self._own.look(time.monotonic(), cpu_s)
         # Only a processor that has work can lose time. One that seldom has any loses much to waking up.
         stolen_cores = rates.get("stolen", 0.0)
@@ -160,16 +158,6 @@ def _load_of(beat: Beat, usage: Usage) -> NodeLoad:
         standing_by=parts(beat.ready),
         is_replica=beat.applied is None or beat.applied.is_replica,
     )
-
-
-def _processors_s() -> dict[str, float]:
-    """Return for how long the processors that this node may use have been in each state."""
-    own = {f"cpu{number}" for number in os.sched_getaffinity(0)}
-    lines = [line for line in map(str.split, _STAT.read_text().splitlines()) if line[0] in own]
-    return {
-        state: sum(int(line[column]) for line in lines for column in columns) / os.sysconf("SC_CLK_TCK")
-        for state, columns in _COLUMNS.items()
-    }
 
 
 def _cgroup_limit(name: str) -> float:
