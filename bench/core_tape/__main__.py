@@ -9,6 +9,7 @@ sent, so it shows whether a change has left them alone.
 """
 
 import argparse
+import bisect
 import gc
 import hashlib
 import pickle
@@ -56,10 +57,15 @@ class Beside(Executor):
 
 
 class Judge:
-    """Puts verdicts on the replay's batches in the place of the recorded ones, and takes those lines out."""
+    """Puts verdicts on the replay's batches in the place of the recorded ones, and takes those lines out.
+
+    The two seldom have as many lines, so all further cursors are shifted by the difference.
+    """
 
     def __init__(self):
-        self.sent, self._own, self._pieces, self._cursor = deque(), [], b"", 0
+        self.sent, self._pieces = deque(), b""
+        self._edges, self._shifts = [], [0]
+        """The recorded cursors from which the shift changes, and the shifts before and after each."""
 
     def take(self, decided):
         for step in decided.steps:
@@ -73,14 +79,25 @@ class Judge:
         message = following._decode(feed)
         lines, own = message.lines(), [each for verdict in message.verdicts for each in verdict.cursors]
         others = lines.heads.compress(~np.isin(lines.heads["cursor"], own))
-        free = np.setdiff1d(np.arange(self._cursor or message.cursor, message.cursor) + 1, others["cursor"])
-        self._own, self._cursor, verdicts = self._own + free.tolist(), message.cursor, []
-        while message.verdicts and self.sent and self.sent[0][1] <= len(self._own):
+        for cursor in filter(None, own):
+            self._shift_from(cursor, -1)
+        for name in ("cursor", "event", "incident", "merged_into"):
+            others[name] = list(map(self._shifted, others[name].tolist()))
+        archived, cursor, verdicts = self._shifted(message.archived), self._shifted(message.cursor), []
+        while self.sent and len(verdicts) < len(message.verdicts):
             written_s, count = self.sent.popleft()
-            verdicts.append(Verdict(written_s, self._own[-count:], published_s=written_s))
-            self._own = []
-        heads = bytearray(others.tobytes())
-        return following._encode(msgspec.structs.replace(message, heads=heads, verdicts=verdicts))
+            cursors, cursor = list(range(cursor + 1, cursor + 1 + count)), cursor + count
+            verdicts.append(Verdict(written_s, cursors, published_s=written_s))
+            self._shift_from(message.cursor, count)
+        changes = {"cursor": cursor, "archived": archived, "heads": bytearray(others.tobytes())}
+        return following._encode(msgspec.structs.replace(message, verdicts=verdicts, **changes))
+
+    def _shift_from(self, cursor, step):
+        self._edges.append(cursor)
+        self._shifts.append(self._shifts[-1] + step)
+
+    def _shifted(self, cursor):
+        return cursor + self._shifts[bisect.bisect_right(self._edges, cursor)]
 
 
 def read(path):
