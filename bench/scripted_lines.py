@@ -34,10 +34,10 @@ class Script:
         self._lines = pack(lines, (), 0, _WRITTEN_S)
         self._first = None
 
-    def step(self, cursor, count, now_s, epoch=0, missed=0):
+    def step(self, cursor, count, now_s, epoch=0, missed=0, closing_s=0.0):
         """Return a step of a `Feed` record, with so many lines to follow a cursor.
 
-        Its writer has `missed` some lines, which must be fewer than REVISED_AFTER.
+        Its writer has `missed` some lines, which must be fewer than REVISED_AFTER. It took `closing_s`.
         """
         self._first = self._first or cursor + 1
         places = np.arange(count) + (cursor + 1 - self._first)
@@ -46,7 +46,8 @@ class Script:
         lines = self._lines.take(2 * (events // 2 % _EVENTS) + is_second)
         lines.heads["cursor"] = self._first + places - missed
         lines.heads["event"] = lines.heads["incident"] = self._first + events - missed * ~is_second
-        (step,) = PackedBatch(epoch, now_s, cursor - missed, *lines.encode()).steps()
+        batch = PackedBatch(epoch, now_s, cursor - missed, *lines.encode(), closed_s=now_s + closing_s)
+        (step,) = batch.steps()
         return step
 
 

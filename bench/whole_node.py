@@ -91,7 +91,9 @@ class Others(thin_log.Others):
         options = self.options
         num_lines = round(options.arrays * LINES_HZ / options.parts / BATCHES_HZ)
         while self.num_batches < until_s * options.parts * BATCHES_HZ:
-            step = self.script.step(self.ledger.state.cursor_base + self.num_lines, num_lines, time.time())
+            cursor, missed = self.ledger.state.cursor_base + self.num_lines, options.parts * num_lines
+            missed *= self.num_lines >= missed
+            step = self.script.step(cursor, num_lines, time.time(), missed=missed, closing_s=0.002)
             yield records.Feed(1, self.num_batches, [step], origin=1)
             self.num_lines, self.num_batches = self.num_lines + num_lines, self.num_batches + 1
 
@@ -345,6 +347,11 @@ async def measure(options, service):
     )
 
 
+def gap_s(num_arrays):
+    """Return the time between two of a site's entries."""
+    return min(SPACING_S, ENTRY_BYTES / (LOG_BYTES_A_REPORT * REPORTS_HZ * num_arrays))
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--arrays", type=int, default=65_000)
@@ -367,7 +374,7 @@ def parse_arguments():
     parser.add_argument("--port", type=int, default=0)
     parser.add_argument("--profile", help="a file for py-spy's samples of the node")
     options = parser.parse_args()
-    options.gap = min(SPACING_S, ENTRY_BYTES / (LOG_BYTES_A_REPORT * REPORTS_HZ * options.arrays))
+    options.gap = gap_s(options.arrays)
     options.gap = 0.002 if options.gathers else options.gap  # Each record then comes by itself.
     options.own = 1 / options.nodes if options.own is None else options.own
     options.clients = AREA_CLIENTS // options.nodes if options.clients is None else options.clients

@@ -39,9 +39,9 @@ from soundfix.cluster.tasks import running
 from soundfix.districts.assignment import Assignment
 from soundfix.model.arrays import Mask
 from soundfix.model.numbering import UNNUMBERED
-from soundfix.model.tables import rows_of
 from soundfix.site.feed.withdrawals import before_awaited, names_of
 from soundfix.store.feed.following import Follower
+from soundfix.store.feed.routing import reports_of
 from soundfix.store.ledger.fix_sets import TIES
 from soundfix.store.ledger.machine import Outcome
 from soundfix.store.ledger.tail import Tail
@@ -396,10 +396,9 @@ class Core:
             self._sent_id, self._sent_s = self._sent_id + len(rows), time.monotonic()
             self._unread.append(_Sent(self._sent_id, self._sent_s))
             heard_s = rows["received_s"].item(-1) if len(rows) else -math.inf
-            if self._read is not None:
-                rows = rows_of(rows, np.flatnonzero(self._read.take(rows["array"], mode="clip")))
+            own = reports_of(rows, self._read)
             new_arrays, new_kinds = arrays[self._num_arrays :], kinds[self._num_kinds :]
-            self._worker.send(Heard(rows.tobytes(), self._sent_id, heard_s, new_arrays, new_kinds, feed))
+            self._worker.send(Heard(own, self._sent_id, heard_s, new_arrays, new_kinds, feed))
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
 
     def _feed_news(self) -> bytes | None:

@@ -6,7 +6,7 @@ Invariants:
   so every node gives the same verdicts, and none reads its archive for one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -43,8 +43,9 @@ class Added(NamedTuple):
 class FeedLedger:
     """It changes the feed's fields of the ledger's state. Fencing the records is the caller's business."""
 
-    def __init__(self, archive: Archive, state: State) -> None:
-        self._archive, self.state = archive, state
+    def __init__(self, archive: Archive, state: State, plan: Callable[[], int]) -> None:
+        """`plan` gives the number of the parts' present plan."""
+        self._archive, self.state, self._plan = archive, state, plan
         self.lines = RecentLines(archive, state.cursor)
         self.router = Router()
         self._taken_cursor = state.cursor
@@ -60,9 +61,9 @@ class FeedLedger:
         self.state.cursor_base = self.state.cursor = self._taken_cursor = cursor_base
         self.lines = RecentLines(self._archive, cursor_base)
 
-    def add(self, steps: Sequence[bytes], seat: SeatName, plan: int) -> Added:
-        """Apply the steps of a seat's record. `plan` is the number of the parts' present plan."""
-        state, verdicts = self.state, list[Verdict]()
+    def add(self, steps: Sequence[bytes], seat: SeatName) -> Added:
+        """Apply the steps of a seat's record."""
+        state, verdicts = self.state, []
         after, regions, in_order = state.cursor, state.part_regions, True
         for step in steps:
             if step[0] > ENDS:
@@ -70,7 +71,7 @@ class FeedLedger:
                     state.seats[seat].origin = NOBODY
                     break
             elif (whole := state.seats[seat].gather(step[1:], step[0] == ENDS)) is not None:
-                verdicts += self._add_batch(decode_batch(whole), seat_number(seat), plan)
+                verdicts += self._add_batch(decode_batch(whole), seat)
         changed = None if state.part_regions is regions else state.regions
         return Added(in_order, self.lines.between(after, state.cursor), changed, verdicts)
 
@@ -79,20 +80,20 @@ class FeedLedger:
         changes.lines = self.lines.between(self._taken_cursor, self.state.cursor)
         changes.in_force, self._in_force, self._taken_cursor = self._in_force, [], self.state.cursor
 
-    def _add_batch(self, batch: PackedBatch, part: int, plan: int) -> list[Verdict]:
+    def _add_batch(self, batch: PackedBatch, seat: SeatName) -> list[Verdict]:
         state = self.state
         published_s = max(batch.published_s, batch.closed_s)
         self._advance(batch.epoch if batch.epoch <= state.stored_epoch else 0, published_s)
         if not state.moments or state.published_s >= state.moments[-1][1] + _MOMENT_S:
             state.moments = (*state.moments[-1:], (state.cursor, state.published_s))
-        verdicts = [self._add_lines(batch, state.seats[part_seat(part)])] if batch.heads else []
+        verdicts = [self._add_lines(batch, state.seats[seat])] if batch.heads else []
         if batch.regions is not None:
-            state.put_regions(part, batch.regions.changed, batch.regions.gone)
+            state.put_regions(seat_number(seat), batch.regions.changed, batch.regions.gone)
         # A checkpoint takes all of its batch's transactions as done.
         if batch.checkpoint is not None and all(all(each.cursors) for each in verdicts):
-            state.put_checkpoint(part, batch.checkpoint)
+            state.put_checkpoint(part := seat_number(seat), batch.checkpoint)
             state.checkpoint_plans = state.checkpoint_plans | {part: batch.plan}
-            self._forget_former_parts(plan)
+            self._forget_former_parts(self._plan())
         return verdicts
 
     def _add_lines(self, batch: PackedBatch, seat: Seat) -> Verdict:
@@ -110,7 +111,7 @@ class FeedLedger:
         )
         self._append(lines)
         marked = is_marked.nonzero()[0].tolist()
-        seat.stood_as_written = len(lines) == len(cursors) == state.cursor - batch.seen and not marked
+        seat.stood_as_written = len(lines.heads) == len(cursors) == state.cursor - batch.seen and not marked
         return Verdict(batch.published_s, cursors.tolist(), marked, least_epoch, state.published_s)
 
     def _least_epoch(self, batch: PackedBatch) -> int:
@@ -158,6 +159,6 @@ class FeedLedger:
             state.epoch = epoch
 
     def _append(self, lines: PackedLines) -> None:
-        self.state.cursor += len(lines)
+        self.state.cursor += len(lines.heads)
         self.lines.add(lines)
         self._touches.add(lines)

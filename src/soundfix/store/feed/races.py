@@ -31,6 +31,7 @@ All nodes must give the same verdicts, so changing it needs a new format of the 
 _KEY = 0
 _CURSOR = 1
 _EARLIER = 2  # This is the number of the touch before it in its chain. Touches are numbered from 1.
+_NONE = np.zeros(0, np.int64)
 
 
 class Touches:
@@ -48,14 +49,14 @@ class Touches:
 
     def standing(self, lines: PackedLines, transactions: Transactions, seen: int) -> Mask:
         """Return which of a batch's lines stand. It must have been given every line after `seen`."""
-        freed = [
-            number
-            for row, ids in sorted(transactions.freed.items())
-            for each in ids
-            for number in (row, ~each)
-        ]
-        rows = np.array(transactions.joined, np.int64), np.array(freed, np.int64)
-        return _standing(self._ring, self._chains, self._count, lines.heads, lines.bodies, seen, *rows)
+        joined, freed, stands = _NONE, _NONE, np.empty(len(heads := lines.heads), np.bool_)
+        if transactions.joined:
+            joined = np.array(transactions.joined, np.int64)
+        if transactions.freed:
+            pairs = [(row, ~each) for row, ids in sorted(transactions.freed.items()) for each in ids]
+            freed = np.array(pairs, np.int64).reshape(-1)
+        _judge(self._ring, self._chains, self._count, heads, lines.bodies, seen, joined, freed, stands)
+        return stands
 
 
 @brief
@@ -86,13 +87,22 @@ def _add(ring: Ints, chains: Ints, count: int, heads: Table, bodies: Bytes) -> i
 
 
 @brief
-def _standing(
-    ring: Ints, chains: Ints, count: int, heads: Table, bodies: Bytes, seen: int, joined: Ints, freed: Ints
-) -> Mask:
-    """`freed` has a row and then a key, for each report that a line frees."""
-    if ring[(count + 1) % len(ring), _CURSOR] > seen:
-        return np.zeros(len(heads), np.bool_)
-    (starts, keys), stands = _keys(heads, bodies), np.ones(len(heads), np.bool_)
+def _judge(
+    ring: Ints,
+    chains: Ints,
+    count: int,
+    heads: Table,
+    bodies: Bytes,
+    seen: int,
+    joined: Ints,
+    freed: Ints,
+    stands: Mask,
+) -> None:
+    """Fill `stands`. `freed` has a row and then a key, for each report that a line frees."""
+    stands[:] = is_known = ring[(count + 1) % len(ring), _CURSOR] <= seen
+    if not is_known:
+        return
+    starts, keys = _keys(heads, bodies)
     last_seen = _last_touch_through(ring, count, seen)
     for row in range(len(heads)):
         for key in keys[starts[row] : starts[row + 1]]:
@@ -103,7 +113,6 @@ def _standing(
                 touch = ring[touch % len(ring), _EARLIER]
     if not stands.all():
         _spread(heads, starts, keys, seen, joined, freed, stands)
-    return stands
 
 
 @inlined

@@ -42,23 +42,22 @@ class RecentLines:
 
     def add(self, lines: PackedLines) -> None:
         """Take the next lines, which share their bodies with no others."""
-        room, start = self._room, len(self._pages[-1])
-        if start + len(lines) > len(room) or self._num_bytes + len(lines.bodies) > len(room.bodies):
-            bodies = np.empty(max(len(lines.bodies), _PAGE_BYTES), np.uint8)
-            room = self._room = PackedLines(np.empty(max(len(lines), _PAGE_LINES), HEAD), bodies)
-            self._pages.append(NO_LINES)
+        heads, room, start = lines.heads, self._room, self._cursor - self._befores[-1]
+        count, num_bytes = len(heads), len(lines.bodies)
+        if start + count > len(room.heads) or self._num_bytes + num_bytes > len(room.bodies):
+            bodies = np.empty(max(num_bytes, _PAGE_BYTES), np.uint8)
+            room = self._room = PackedLines(np.empty(max(count, _PAGE_LINES), HEAD), bodies)
+            self._pages.append(room)
             self._befores.append(self._cursor)
             start = self._num_bytes = 0
-        self._num_bytes = copy_lines(
-            lines.heads, lines.bodies, room.heads[start:], room.bodies, self._num_bytes
-        )
-        self._pages[-1] = room[: start + len(lines)]
-        if self._cursor + len(lines) - self._unlinked > len(self._links):
+        if self._cursor + count - self._unlinked > len(self._links):
             kept = self._links[self.forgotten - self._unlinked : self._cursor - self._unlinked]
-            self._links = np.zeros((2 * len(kept) + len(lines) + _PAGE_LINES, 3), np.int32)
+            self._links = np.zeros((2 * len(kept) + count + _PAGE_LINES, 3), np.int32)
             self._links[: len(kept)], self._unlinked = kept, self.forgotten
-        _link(lines.heads, self._links, self._unlinked)
-        self._cursor += len(lines)
+        rest = start, self._num_bytes, self._links, self._unlinked
+        self._num_bytes = _keep(heads, lines.bodies, room.heads, room.bodies, *rest)
+        self._pages[-1] = PackedLines(room.heads[: start + count], room.bodies)
+        self._cursor += count
 
     def forget(self, cursor: int, published_s: float = np.inf) -> None:
         """Drop the lines up to a cursor, which the archive now has, but for any published after a time."""
@@ -125,8 +124,17 @@ class RecentLines:
 
 
 @brief
-def _link(heads: Table, links: Table, unlinked: int) -> None:
-    """Link new lines to the earlier lines of their events."""
+def _keep(
+    heads: Table,
+    bodies: Table,
+    page_heads: Table,
+    page_bodies: Table,
+    start: int,
+    at: int,
+    links: Table,
+    unlinked: int,
+) -> int:
+    """Copy new lines to a page, and link them to their events' earlier lines. Return as `copy_lines`."""
     for head in heads:
         first, row = head["event"] - unlinked - 1, head["cursor"] - unlinked - 1
         links[row, _FIRST] = row - first
@@ -134,6 +142,7 @@ def _link(heads: Table, links: Table, unlinked: int) -> None:
             if links[first, _FORWARD]:
                 links[row, _BACK] = row - (first + links[first, _FORWARD] - 1)
             links[first, _FORWARD] = row - first + 1
+    return copy_lines(heads, bodies, page_heads[start:], page_bodies, at)
 
 
 @brief

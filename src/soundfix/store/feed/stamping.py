@@ -5,9 +5,18 @@ import math
 import numpy as np
 
 from soundfix.feed.packed.integers import Bytes, get_varint, has_bytes, put_bytes, put_varint
-from soundfix.feed.packed.layout import EDGES, FIXED_TEXT, MASKS, USUAL_MASK, piece_of
+from soundfix.feed.packed.layout import (
+    EDGES,
+    FIXED_TEXT,
+    HEAD,
+    MASKS,
+    NUM_PIECES,
+    SCALES,
+    USUAL_MASK,
+    piece_of,
+)
 from soundfix.feed.packed.lines import PackedLines
-from soundfix.feed.packed.rendering import is_spelt, skip_ids
+from soundfix.feed.packed.rendering import is_spelt, read_pieces, skip_ids
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import brief
@@ -17,7 +26,10 @@ from soundfix.site.feed.spots import final_id
 
 _PROMPT = piece_of(',"delayed":false')
 _LATE = piece_of(',"delayed":true')
+_TIME = piece_of(',"time":')
 _LIMIT_S = PROMISE_S - USUAL_DOUBT_S
+_NEEDS_TIMES = -1
+_NO_TIMES, _NO_ROWS = np.zeros(0), np.zeros(0, np.int64)
 
 
 def stamped(
@@ -27,27 +39,36 @@ def stamped(
 
     Then, by row of the batch, the cursor, which is 0 if the line is void, and whether it gained the mark.
     """
-    is_restamped = len(lines) and published_s > lines.heads["published_s"][0]
-    times_s = lines.times_s() if is_restamped else np.zeros(0)
-    rest = np.array(first_fixes, np.int64), times_s, after, epoch, float(published_s)
-    heads, bodies, cursors, is_marked = _stamp(lines.heads, lines.bodies, stands, *rest)
-    return PackedLines(heads, bodies), cursors, is_marked
+    heads, bodies = lines.heads, lines.bodies
+    new_heads, new_bodies = np.empty(count := len(heads), HEAD), np.empty(len(bodies) + count, np.uint8)
+    cursors, marks, times_s = np.zeros(count, np.int64), np.zeros(count, np.bool_), _NO_TIMES
+    fixes = np.array(first_fixes, np.int64) if first_fixes else _NO_ROWS
+    rest = stands, fixes, after, epoch, float(published_s), new_heads, new_bodies, cursors, marks
+    while (sizes := _stamp(heads, bodies, times_s, *rest))[0] == _NEEDS_TIMES:
+        times_s = lines.times_s()
+    return PackedLines(new_heads[: sizes[0]], new_bodies[: sizes[1]]), cursors, marks
 
 
 @brief
 def _stamp(
     heads: Table,
     bodies: Bytes,
+    times_s: Floats,
     stands: Mask,
     first_fixes: Ints,
-    times_s: Floats,
     after: int,
     epoch: int,
     published_s: float,
-) -> tuple[Table, Bytes, Ints, Mask]:
-    is_marked = _made_late(heads, first_fixes, times_s, published_s)
-    new_heads, new_bodies = np.empty_like(heads), np.empty(len(bodies) + len(heads), np.uint8)
-    cursors, count, at = np.zeros(len(heads), np.int64), 0, 0
+    new_heads: Table,
+    new_bodies: Bytes,
+    cursors: Ints,
+    is_marked: Mask,
+) -> tuple[int, int]:
+    """Fill the last four, and return how many lines and bytes stand. Only `SPELT` lines need `times_s`."""
+    is_restamped = len(heads) > 0 and published_s > heads[0]["published_s"]
+    if is_restamped and not _find_late(heads, bodies, first_fixes, times_s, published_s, is_marked):
+        return _NEEDS_TIMES, 0
+    count = at = 0
     for row in range(len(heads)):
         if not stands[row]:
             is_marked[row] = False
@@ -66,23 +87,41 @@ def _stamp(
             stop = put_bytes(new_bodies, at, bodies, old["start"], old["start"] + old["size"])
         new["epoch"], new["published_s"], new["start"], new["size"] = epoch, published_s, at, stop - at
         count, at = count + 1, stop
-    return new_heads[:count], new_bodies[:at], cursors, is_marked
+    return count, at
 
 
 @brief
-def _made_late(heads: Table, first_fixes: Ints, times_s: Floats, published_s: float) -> Mask:
-    """Return the lines whose events are first located in this batch, and too late by this stamp."""
-    is_first, is_late = np.zeros(len(heads), np.bool_), np.zeros(len(heads), np.bool_)
+def _find_late(
+    heads: Table, bodies: Bytes, first_fixes: Ints, times_s: Floats, published_s: float, is_late: Mask
+) -> bool:
+    """Mark the lines whose events are first located in this batch, and too late by this stamp.
+
+    Return False if that needs `times_s`.
+    """
+    is_late[:], values, num_late = False, np.empty(NUM_PIECES, np.int64), 0
     for row in first_fixes:
-        is_first[row] = True
-    late_events = {0}  # This is no event. It tells the compiler the set's type.
-    for row in range(len(times_s)):
+        is_late[row] = True
+    for row in range(len(heads)):
         head = heads[row]
-        is_first[row] |= head["event"] == head["cursor"]
-        if is_first[row] and published_s - times_s[row] > _LIMIT_S:
-            late_events.add(head["event"])
-        is_late[row] = head["event"] in late_events
-    return is_late
+        if is_late[row] or head["event"] == head["cursor"]:
+            if not len(times_s) and is_spelt(head, bodies):
+                return False
+            time_s = times_s[row] if len(times_s) else _time_of(head, bodies, values)
+            is_late[row] = published_s - time_s > _LIMIT_S
+            num_late += int(is_late[row])
+    if num_late:
+        late_events = {0}  # This is no event. It tells the compiler the set's type.
+        for row in range(len(heads)):
+            if is_late[row]:
+                late_events.add(heads[row]["event"])
+            is_late[row] = heads[row]["event"] in late_events
+    return True
+
+
+@kernel
+def _time_of(head: Record, bodies: Bytes, values: Ints) -> float:
+    has_time = read_pieces(head, bodies, values) & MASKS[_TIME]
+    return float(values[_TIME] / SCALES[_TIME]) if has_time else np.nan
 
 
 @kernel

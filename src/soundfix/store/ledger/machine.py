@@ -13,7 +13,6 @@ import copy
 import struct
 import zlib
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -69,7 +68,6 @@ from soundfix.store.schema.versions import (
 _pack_effects = struct.Struct("<7q").pack
 
 
-@dataclass(slots=True)
 class Outcome(ReportsOutcome):
     """What a record did."""
 
@@ -90,7 +88,7 @@ class Ledger:
         self.array_names = NameTable(self.roster.arrays.names)
         """Whoever reads it has it catch up first."""
         self.settings = archive.settings()
-        self.feed = FeedLedger(archive, self.state)
+        self.feed = FeedLedger(archive, self.state, lambda: self.setting(PARTS_PLAN_KEY).version)
         self._max_arrays = max_arrays
         self._changes = Changes()
         self.applier = ReportsApplier(archive, self.state, self.roster, self.settings, self._store)
@@ -123,25 +121,15 @@ class Ledger:
     def apply(self, position: int, record: Record, *, is_void: bool = False) -> Outcome:
         """Apply the next record. Those of one entry share a position, with no `take_changes` between them."""
         assert position >= self.state.position, "records must be applied in order"
-        match record:
-            case _ if is_void:
-                outcome = Outcome(taken=False)
-            case _ if self.state.format < ALWAYS_GUARDED_FORMAT and self.guarded and needs_guard(record):
-                outcome = Outcome(taken=False)
-            case PackedReports() | Reports():
-                outcome = self._add_reports(record)
-            case Fenced():
-                outcome = self._apply_fenced(record) if self._pass_fence(record) else Outcome(taken=False)
-            case PlainBeat():
-                outcome = Outcome(self._beat(record))
-            case Claim():
-                outcome = Outcome(self._claim(record))
-            case Unserved():
-                outcome = self._mark_unserved(record)
-            case Resign():
-                outcome = Outcome(self._resign(record))
-            case Put():
-                outcome = self._put(record)
+        # The first two kinds are nearly all of a large site's records, and `match` is slow to find them.
+        if is_void:
+            outcome = Outcome(False)
+        elif type(record) is PackedReports:
+            outcome = self._add_reports(record)
+        elif type(record) is Feed:
+            outcome = self._add_steps(record) if self._pass_fence(record) else Outcome(False)
+        else:
+            outcome = self._apply_other(record)
         if outcome.copies is not None:
             self.copies.add(position, outcome.copies)
             self._changes.copies.append(outcome.copies)
@@ -183,8 +171,28 @@ class Ledger:
     def _digest(self, outcome: Outcome) -> None:
         """What enters it is part of the format. The counts also show a difference from before it began."""
         state, num_copies = self.state, 0 if outcome.copies is None else len(outcome.copies)
-        counts = state.next_report_id, len(self.roster.arrays), state.cursor, state.epoch, state.stored_epoch
+        num_arrays = len(self.roster.arrays.names)
+        counts = state.next_report_id, num_arrays, state.cursor, state.epoch, state.stored_epoch
         state.digest = zlib.crc32(_pack_effects(outcome.taken, num_copies, *counts), state.digest)
+
+    def _apply_other(self, record: Record) -> Outcome:
+        match record:
+            case PlainBeat():
+                return Outcome(self._beat(record))
+            case _ if self.state.format < ALWAYS_GUARDED_FORMAT and self.guarded and needs_guard(record):
+                return Outcome(taken=False)
+            case PackedReports() | Reports():
+                return self._add_reports(record)
+            case Fenced():
+                return self._apply_fenced(record) if self._pass_fence(record) else Outcome(taken=False)
+            case Claim():
+                return Outcome(self._claim(record))
+            case Unserved():
+                return self._mark_unserved(record)
+            case Resign():
+                return Outcome(self._resign(record))
+            case Put():
+                return self._put(record)
 
     def _add_reports(self, record: PackedReports | Reports) -> Outcome:
         outcome = Outcome()
@@ -245,8 +253,6 @@ class Ledger:
 
     def _apply_fenced(self, record: Fenced) -> Outcome:
         match record:
-            case Feed():
-                return self._add_steps(record)
             case PartsPlan():
                 self._add_parts_plan(record)
             case Placing():
@@ -265,8 +271,8 @@ class Ledger:
             self.state.set_seats(LEADER, piece.parts)
 
     def _add_steps(self, feed: Feed) -> Outcome:
-        added = self.feed.add(feed.steps, feed.seat, self.setting(PARTS_PLAN_KEY).version)
-        return Outcome(added.in_order, lines=added.lines, regions=added.regions, verdicts=added.verdicts)
+        in_order, lines, regions, verdicts = self.feed.add(feed.steps, feed.seat)
+        return Outcome(in_order, lines, verdicts, regions)
 
     def _add_part(self, part: CalibrationPart) -> None:
         state = self.state

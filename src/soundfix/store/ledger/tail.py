@@ -35,7 +35,8 @@ class Tail:
         self.path = f"/proc/{os.getpid()}/fd/{self._file}"
         self._archived_ids = deque([first_id], _WRITES_KEPT + 1)
         os.ftruncate(self._file, _offset(0) + _CAPACITY * REPORT.itemsize)
-        self._header = np.frombuffer(mmap.mmap(self._file, _ID_BYTES), np.int64)
+        self._pages = mmap.mmap(self._file, 0)
+        self._header = np.frombuffer(self._pages, np.int64, 1)
         self._header[0] = first_id
 
     def catch_up(self) -> None:
@@ -44,7 +45,8 @@ class Tail:
             # The header goes first, so a child that reads it after its rows knows which of them were whole.
             self._header[0] = max(self._header.item(0), stop_id - _CAPACITY)
             for start, stop in _runs(max(self._next_id, stop_id - _CAPACITY), stop_id):
-                os.pwrite(self._file, self._reports.view(start, stop).data, _offset(start))
+                self._pages.seek(_offset(start))
+                self._pages.write(self._reports.view(start, stop).view(np.uint8).data)
             self._next_id = stop_id
 
     def note_archived(self, stop_id: int) -> None:
@@ -59,12 +61,12 @@ class Tail:
     def _release(self, start: int, stop: int) -> None:
         start += -start % mmap.PAGESIZE
         if (size := stop - stop % mmap.PAGESIZE - start) > 0:
-            with mmap.mmap(self._file, size, offset=start) as pages:
-                pages.madvise(mmap.MADV_REMOVE)
+            self._pages.madvise(mmap.MADV_REMOVE, start, size)
 
     def close(self) -> None:
         """Release the memory."""
         del self._header
+        self._pages.close()
         os.close(self._file)
 
 

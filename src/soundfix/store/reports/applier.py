@@ -11,7 +11,6 @@ What `Repeats` remembers depends on when the node started, so it serves only to 
 import itertools
 import math
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -38,6 +37,7 @@ from soundfix.store.reports.marks import MarkGatherer
 from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.permits import Permits
 from soundfix.store.reports.repeats import NEW, UNSURE, Repeats, split_new
+from soundfix.store.reports.usual import UNPROVEN, apply_rows
 from soundfix.store.schema.copies import copies_among, not_in_reserve
 from soundfix.store.schema.records import GivenReports, PackedReports, Quotas, Regained, Reports, RosterSize
 from soundfix.store.schema.retention import HORIZON_KEY, decode_horizon
@@ -51,8 +51,7 @@ _CHECK_LASTS_REPORTS = _CHECK_LASTS_BYTES // REPORT.itemsize
 _NO_ROOM = -1
 
 
-@dataclass(slots=True, kw_only=True)
-class ReportsOutcome:
+class ReportsOutcome(msgspec.Struct, kw_only=True):
     """What a record did to the site's reports."""
 
     reports: Table | None = None
@@ -61,9 +60,9 @@ class ReportsOutcome:
     """A `COPY` for each that another sender had brought before."""
     refused_arrays: frozenset[str] = frozenset()
     """New arrays for which the roster has no room."""
-    barred: dict[tuple[str, str], str] = field(default_factory=dict)
+    barred: dict[tuple[str, str], str] = {}
     """By sender and array: why its token did not let those reports in."""
-    over_quota: set[tuple[str, str]] = field(default_factory=set)
+    over_quota: set[tuple[str, str]] = set()
     """The senders and new arrays for which a quota had no room."""
 
 
@@ -111,6 +110,8 @@ class ReportsApplier:
         """Fill in what a record does, and return False if it is void."""
         if isinstance(given, PackedReports) and not self._is_current(given):
             return False
+        if type(given) is PackedReports and self._apply_usual(given, guarded, outcome):
+            return True
         record, rows, copies, is_unguarded = open_record(given)
         state, roster = self._state, self._roster
         state.received_s = max(state.received_s, record.received_s)
@@ -142,6 +143,30 @@ class ReportsApplier:
             self._note_returns(outcome.reports["array"], guarded)
         if copies or (repeats is not None and not is_unguarded and len(roster.senders) > 2):
             self._note_copies(record, rows[:0] if repeats is None else repeats, copies, outcome)
+        return True
+
+    def _apply_usual(self, record: PackedReports, guarded: bool, outcome: ReportsOutcome) -> bool:
+        """Do the rest of `apply` if the record is usual, and otherwise change nothing and return False."""
+        state, recent, count = self._state, self.recent, record.num_rows
+        has_more = record.new_names or record.quotas or record.copies or record.hints
+        if has_more or record.checked_id < recent.first_id:
+            return False
+        rows, verdicts, heard = np.empty(count, REPORT), np.empty(count, np.uint8), self.heard.rows
+        received_s = max(state.received_s, record.received_s)
+        num_new, is_awaited = apply_rows(
+            *(record.rows, record.received_s, record.checked_id, record.roster.counts[0]),
+            *(recent.next_id, received_s, rows, verdicts),
+            *(self.permits.tables(), self.repeats.tables(len(heard)), recent.tables(count), heard),
+        )
+        if num_new == UNPROVEN:
+            return False
+        state.received_s = received_s
+        state.next_report_id = recent.next_id = recent.next_id + num_new
+        outcome.reports, repeats = (rows, None) if num_new == count else split_new(rows, verdicts)
+        if is_awaited:
+            self._note_returns(outcome.reports["array"], guarded)
+        if repeats is not None and len(self._roster.senders) > 2:
+            self._note_copies(record, repeats, None, outcome)
         return True
 
     def take_changes(self, changes: Changes, lends: bool) -> None:

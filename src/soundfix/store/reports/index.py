@@ -19,6 +19,8 @@ _BUCKET_BITS = 18  # At the reserve's peak a bucket then holds three reports, an
 _NONE = -1
 _BUCKET = np.dtype([("newest", "i8")])
 
+IndexTables = tuple[Table, Table, Table, int]
+
 
 class IndexedReports(RecentReports):
     """Each bucket of the table is a chain of ids, from its newest report back to its oldest."""
@@ -35,17 +37,20 @@ class IndexedReports(RecentReports):
         An UNSURE row is new unless it repeats a report from `checked_id` on, which must be in memory.
         Afterwards exactly the stored rows have the verdict NEW.
         """
-        if self._make_room(len(rows)):
-            self._index_all()
-        tables = self._ring.rows, self._earlier.rows, self._buckets, self._factor
-        count = _append(rows, verdicts, max(checked_id, self.first_id), self.next_id, received_s, *tables)
+        tables = self.tables(len(rows))
+        count = append_rows(rows, verdicts, max(checked_id, self.first_id), self.next_id, received_s, *tables)
         self.next_id += count
         return count
 
+    def tables(self, num_more: int = 0) -> IndexTables:
+        """Return what `append_rows` needs to add so many rows. Its caller then moves `next_id` on."""
+        if self._make_room(num_more):
+            self._index_all()
+        return self._ring.rows, self._earlier.rows, self._buckets, self._factor
+
     def repeated_by(self, rows: Table, first_id: int = 0) -> Table:
         """Return the reports in memory that these repeat, leaving out those below an id."""
-        tables = self._ring.rows, self._earlier.rows, self._buckets, self._factor
-        found = np.empty(len(rows), REPORT)
+        tables, found = self.tables(), np.empty(len(rows), REPORT)
         while (count := _find_all(rows, max(first_id, self.first_id), found, *tables)) > len(found):
             found = np.empty(count, REPORT)
         return found[:count]
@@ -71,7 +76,7 @@ class IndexedReports(RecentReports):
 
 
 @brief
-def _append(
+def append_rows(
     rows: Table,
     verdicts: NDArray[np.uint8],
     checked_id: int,
@@ -82,6 +87,7 @@ def _append(
     buckets: Table,
     factor: int,
 ) -> int:
+    """Do as `IndexedReports.append`."""
     count, places = 0, np.empty(len(rows), np.int64)
     for i in range(len(rows)):
         places[i] = _bucket_of(rows[i], factor)

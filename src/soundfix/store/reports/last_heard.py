@@ -15,6 +15,7 @@ from soundfix.model.jit import brief
 from soundfix.model.name_table import hash_names
 from soundfix.model.report import Report, Roster
 from soundfix.model.tables import extended, joined, recast
+from soundfix.store.reports.repeats import NEW
 from soundfix.store.schema.records import DeviceHints
 from soundfix.store.schema.state import LAST_HEARD
 
@@ -59,7 +60,7 @@ class LastHeard:
 
     def note(self, reports: Table) -> bool:
         """Take `REPORT` rows that have been stored, and return whether any is of an awaited array."""
-        return _note(reports, self.rows)
+        return note_rows(reports, np.zeros(len(reports), np.uint8), self.rows)
 
     def news_in(self, reports: Iterable[tuple[int, Report]], are_old: bool) -> DeviceHints:
         """Return, by their place among the reports, each array's last hints that differ from those known.
@@ -140,12 +141,14 @@ def _unheard(count: int) -> Table:
 
 
 @brief
-def _note(reports: Table, rows: Table) -> bool:
+def note_rows(reports: Table, verdicts: Table, rows: Table) -> bool:
+    """Do as `LastHeard.note`, with the reports that are NEW."""
     is_awaited = False
     for report in reports:
         fetch_at(rows[report["array"]], 0)
-    for report in reports:
-        row = rows[report["array"]]
-        row["received_s"], row["sender"] = report["received_s"], report["sender"]
-        is_awaited |= row["is_awaited"]
+    for place, report in enumerate(reports):
+        if verdicts[place] == NEW:
+            row = rows[report["array"]]
+            row["received_s"], row["sender"] = report["received_s"], report["sender"]
+            is_awaited |= row["is_awaited"]
     return is_awaited

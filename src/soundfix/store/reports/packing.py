@@ -50,8 +50,8 @@ def pack_rows(rows: Table, near_s: float) -> bytes:
 
 def unpack_rows(packed: bytes, count: int, near_s: float) -> Table:
     """Return what `pack_rows` was given. Each row's `id` is its place among them."""
-    rows = np.zeros(count, REPORT)
-    _unpack(np.frombuffer(packed, np.uint8), near_s, rows)
+    rows = np.empty(count, REPORT)
+    unpack_into(np.frombuffer(packed, np.uint8), near_s, rows)
     return rows
 
 
@@ -80,7 +80,8 @@ def _pack(rows: Table, near_s: float, packed: Bytes) -> int:
 
 
 @brief
-def _unpack(packed: Bytes, near_s: float, rows: Table) -> None:
+def unpack_into(packed: Bytes, near_s: float, rows: Table) -> None:
+    """Do as `unpack_rows`, filling every field of some rows."""
     near, at, sender, kind = np.float64(near_s).view(np.int64), 0, 0, 0
     for place, row in enumerate(rows.view(REPORT_BITS)):
         flags, at = packed[at], at + 1
@@ -93,7 +94,7 @@ def _unpack(packed: Bytes, near_s: float, rows: Table) -> None:
         row["boot"], at = get_varint(packed, at)
         row["seq"], at = get_varint(packed, at)
         time, at = get_varint(packed, at)
-        row["array_time_s"] = time ^ near
+        row["array_time_s"], row["received_s"], row["age_s"] = time ^ near, 0.0, 0
         if flags & _HAS_AGE:
             row["age_s"], at = get_varint(packed, at)
         for column in range(NUM_MEASUREMENTS):

@@ -19,6 +19,8 @@ from soundfix.store.schema.state import Setting
 _TOKENS_REMEMBERED = 4  # Few arrays are in reach of more gateways.
 _UNLIMITED = 0
 
+PermitTables = tuple[Table, Table]
+
 
 class Permits:
     """Follows the settings and the roster's senders, of whose changes it must be told."""
@@ -75,8 +77,12 @@ class Permits:
     def unproven(self, rows: Table, num_known: int) -> list[int]:
         """Return the places of the rows whose senders have limits that are not yet known to allow them."""
         places = np.empty(len(rows), np.int64)
-        count = _find_unproven(rows, num_known, self._limit_of.rows, self._allowed_by.rows, places)
+        count = find_unproven(rows, num_known, *self.tables(), places)
         return list(places[:count].tolist())
+
+    def tables(self) -> PermitTables:
+        """Return what `find_unproven` goes by. They last until the next change."""
+        return self._limit_of.rows, self._allowed_by.rows
 
     def _remember(self, array: int, limit: int) -> None:
         self._allowed_by.make_room(array + 1)
@@ -85,7 +91,8 @@ class Permits:
 
 
 @brief
-def _find_unproven(rows: Table, num_known: int, limit_of: Table, allowed_by: Table, places: Ints) -> int:
+def find_unproven(rows: Table, num_known: int, limit_of: Table, allowed_by: Table, places: Ints) -> int:
+    """Do as `Permits.unproven`. Fill the first of some places, and return their number."""
     count = 0
     for place in range(len(rows)):
         sender, array = rows[place]["sender"], rows[place]["array"]

@@ -33,6 +33,8 @@ _ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8"
 """`highs` has a bit for each kept report, from the newest back: whether no earlier one had a later time."""
 _LAST_BYTE, _LAST_KEY_BYTE = _ARRAY.itemsize - 1, _KEY.itemsize - 1  # A row may straddle lines of the cache.
 
+RepeatTables = tuple[int, Table, Table]
+
 
 class Repeats:
     """The recent reports of every array."""
@@ -49,15 +51,21 @@ class Repeats:
     def peek(self, reports: Table) -> NDArray[np.uint8]:
         """Return a verdict for each `REPORT` row. An `array` that was never noted may have any number."""
         verdicts = np.zeros(len(reports), np.uint8)
-        _sift(reports, self._num_arrays, self._arrays.rows, self._kept.rows, False, verdicts)
+        sift(reports, self._num_arrays, self._arrays.rows, self._kept.rows, False, verdicts)
         return verdicts
 
     def note(self, reports: Table, num_arrays: int | None = None) -> NDArray[np.uint8]:
         """Like `peek`, but remember each row in turn, so that a later copy of it is not NEW."""
         self._make_room(int(reports["array"].max(initial=-1)) + 1 if num_arrays is None else num_arrays)
         verdicts = np.zeros(len(reports), np.uint8)
-        _sift(reports, self._num_arrays, self._arrays.rows, self._kept.rows, True, verdicts)
+        sift(reports, self._num_arrays, self._arrays.rows, self._kept.rows, True, verdicts)
         return verdicts
+
+    def tables(self, num_arrays: int) -> RepeatTables:
+        """Return what `sift` needs to note reports of so many arrays. They last until the next call."""
+        if num_arrays > self._num_arrays:
+            self._make_room(num_arrays)
+        return self._num_arrays, self._arrays.rows, self._kept.rows
 
     def marks(self, stop: int, first: int = 0) -> Table:
         """Return the high-water marks of everything noted, for the arrays with first <= number < stop."""
@@ -93,9 +101,10 @@ def _split(reports: Table, verdicts: NDArray[np.uint8], both: Table) -> int:
 
 
 @brief
-def _sift(
+def sift(
     reports: Table, num_arrays: int, arrays: Table, kept: Table, remember: bool, verdicts: NDArray[np.uint8]
 ) -> None:
+    """Do as `Repeats.peek`, or as `note` if it is to `remember`. The verdicts must begin as NEW."""
     for i in range(-2 * _AHEAD if len(reports) else 0, len(reports)):
         _fetch_ahead(reports, i, num_arrays, arrays, kept)
         if i < 0:

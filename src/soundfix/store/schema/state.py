@@ -69,6 +69,8 @@ class Seat(msgspec.Struct):
 
     def gather(self, part: bytes, last: bool, topic: str = "") -> bytes | None:
         """Take the next piece, and with the last return the whole. Blocks of different topics may overlap."""
+        if last and not (topic or self.parts):
+            return part
         parts = (*(self.other_parts.get(topic, ()) if topic else self.parts), part)
         if topic:
             self.other_parts = self.other_parts | {topic: () if last else parts}
@@ -219,7 +221,9 @@ class State(msgspec.Struct, dict=True):
     def least_seen(self) -> int:
         """Judging a batch needs no line up to this cursor."""
         first = self.moments[0][0] if self.moments else self.cursor
-        oldest = max(first, self.cursor - MOST_UNSEEN_LINES, self.cursor_base, *(b for _, b in self.holes))
+        oldest = max(first, self.cursor - MOST_UNSEEN_LINES, self.cursor_base)
+        if self.gaps or self.lost_lines:
+            oldest = max(oldest, *(stop for _, stop in self.holes))
         return min(oldest, self.cursor)
 
     @property
