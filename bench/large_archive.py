@@ -10,7 +10,6 @@ import argparse
 import asyncio
 import contextlib
 import math
-import os
 import subprocess
 import sys
 import time
@@ -18,6 +17,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.model.location import RegionState
@@ -109,8 +109,9 @@ def serving(folder):
 
 def memory():
     """Return what this process holds, and what its children do."""
-    listed = (subprocess.check_output(["ps", "-o", "rss=", by, str(os.getpid())]) for by in ("-p", "--ppid"))
-    own, children = (sum(map(int, each.split())) // 1000 for each in listed)
+    node = psutil.Process()
+    own = node.memory_info().rss // 10**6
+    children = sum(each.memory_full_info().pss for each in node.children(recursive=True)) // 10**6
     return f"node {own} MB, helpers {children} MB"
 
 

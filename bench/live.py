@@ -53,6 +53,7 @@ AREA_CLIENTS_PER_PROCESS, AREA_M = 700, 2000.0
 CALIBRATION_LINES_FETCHED = 300_000
 LATE_SHARE = 0.25  # of the run: its end is also scored alone, as the state that a site settles in
 ROLES = {"core_process": "core", "calibrator_process": "calibrator", "etcd": "etcd"}
+ROLES |= {"helper of core": "core's workers", "helper of calibrator": "calibrator's workers"}
 
 decode_location = msgspec.json.Decoder(Location).decode
 
@@ -160,7 +161,7 @@ def processes_of(process: psutil.Process, role: str) -> Iterator[tuple[str, psut
     for child in process.children():
         command = " ".join(child.cmdline())
         named = [name for word, name in ROLES.items() if word in command]
-        yield from processes_of(child, named[0] if named else f"{role}'s workers")
+        yield from processes_of(child, named[0] if named else role.removesuffix("'s workers") + "'s workers")
 
 
 @dataclass

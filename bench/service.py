@@ -132,9 +132,9 @@ class Site:
         for node in self.nodes:
             parent = psutil.Process(node["pid"])
             yield (node["name"], "node"), parent
-            for child in parent.children():
-                words = " ".join(child.cmdline())
-                jobs = {"core_": "core", "calibrator_": "calibrator", "etcd": "etcd", "spawn_": "historian"}
+            for child in parent.children(recursive=True):
+                words = " ".join(child.cmdline()).strip().replace("helper of", "")
+                jobs = {"core_": "core", "calibrator_": "calibrator", "etcd": "etcd", "helper": "historian"}
                 if job := next((job for word, job in jobs.items() if word in words), None):
                     yield (node["name"], job), child
 

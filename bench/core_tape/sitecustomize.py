@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import runpy
 import sys
 import time
 
@@ -28,5 +29,11 @@ def record(folder):
     Parent.receive, Archive.essential = taped_receive, taped_essential
 
 
-if any(".core_process" in word for word in sys.orig_argv) and "-m" in sys.orig_argv:
-    record(os.environ["CORE_TAPES"])
+def run_module(module, run=runpy.run_module, **options):
+    if module.endswith(".core_process") and options["run_name"] == "__main__":
+        record(os.environ["CORE_TAPES"])
+    return run(module, **options)
+
+
+if "soundfix.cluster.fork_server" in sys.orig_argv:
+    runpy.run_module = run_module

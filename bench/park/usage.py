@@ -13,6 +13,7 @@ import psutil
 EVERY_S = 2.0
 WINDOW_S = 60.0
 ROLE = re.compile(r"(?<=\.)[a-z]+(?=_process)|etcd")  # in a command line, as in roles.core_process
+HELPER = re.compile(r"(?<=helper of )[a-z]+")  # All are children of the fork server, whose role is node+.
 USES = {
     "computing": ("user",),
     "at_low_priority": ("nice",),
@@ -26,8 +27,10 @@ USES = {
 def processes_of(process, role):
     yield role, process
     for child in process.children():
-        named = ROLE.search(" ".join(child.cmdline()))
-        yield from processes_of(child, named[0] if named else f"{role.removesuffix('+')}+")
+        command = " ".join(child.cmdline())
+        named, helped = ROLE.search(command), HELPER.search(command)
+        owner = helped[0] if helped else role.removesuffix("+")
+        yield from processes_of(child, named[0] if named else f"{owner}+")
 
 
 def queued_s(process):

@@ -136,7 +136,7 @@ class Machine:
         self._signal_children("core_process", signal.SIGSTOP)
 
     def pause_helpers(self) -> None:
-        self._signal_children("spawn_main", signal.SIGSTOP)
+        self._signal_children("soundfix helper", signal.SIGSTOP)
 
     def run_core_briefly(self) -> None:
         cores = self._children("core_process")
@@ -154,7 +154,7 @@ class Machine:
 
     def kill_helpers(self) -> None:
         """The processes that write, seal and read history, backfill, and solve for the calibrator."""
-        self._signal_children("spawn_main", signal.SIGKILL)
+        self._signal_children("soundfix helper", signal.SIGKILL)
 
     def kill_calibration(self) -> None:
         """The processes of the districts, the planner and the stitcher."""

@@ -56,7 +56,8 @@ class Crew:
 
     def signal(self, number):
         """Signal every process of calibration."""
-        children = [child for node in self.site.nodes for child in psutil.Process(node["pid"]).children()]
+        nodes = [psutil.Process(node["pid"]) for node in self.site.nodes]
+        children = [child for node in nodes for child in node.children(recursive=True)]
         commands = {}
         for child in children:
             with contextlib.suppress(psutil.NoSuchProcess):  # A seat's process ends when the seat moves.

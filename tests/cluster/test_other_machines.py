@@ -19,6 +19,7 @@ import pytest
 from msgspec.structs import replace
 
 from soundfix.cli import node as node_command
+from soundfix.cli import serving
 from soundfix.cluster import recovery
 from soundfix.cluster.backup import backups, restoring, stopped
 from soundfix.cluster.backup.restore_peers import FolderHistories
@@ -580,9 +581,10 @@ def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
         started.append([each.name for each in settings.mqtt])
 
     started = []
-    monkeypatch.setattr(node_command, "run_node", run_node)
+    monkeypatch.setattr(serving, "run_node", run_node)
+    monkeypatch.setattr(node_command, "fork_server", mock.MagicMock())
     for name in ("run_until_signalled", "log_to_stderr", "WebApps", "os", "resource"):
-        monkeypatch.setattr(node_command, name, mock.MagicMock(**{"getrlimit.return_value": (0, 0)}))
+        monkeypatch.setattr(serving, name, mock.MagicMock(**{"getrlimit.return_value": (0, 0)}))
     make_site(new := tmp_path / "new", ports)
     machine = shutil.copytree(new / "machines/n1", tmp_path / "machine")
     start = ("node", "--settings", machine / SETTINGS_FILE, "--name", "n1")

@@ -126,7 +126,7 @@ def test_another_node_finishes_the_backup_of_one_that_is_killed_while_it_uploads
     site.up()
     eventually(lambda: place.list(""))
     (uploader,) = (each for each in site.nodes if (site.folder / each["name"] / "backup-upload").exists())
-    assert 19 in [each.nice() for each in psutil.Process(uploader["pid"]).children()]
+    assert 19 in [each.nice() for each in psutil.Process(uploader["pid"]).children(recursive=True)]
     site.kill(uploader)
     assert not manifests(place)
     eventually(lambda: manifests(place))

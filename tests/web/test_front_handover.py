@@ -7,6 +7,7 @@ import socket
 import psutil
 from aiohttp import web
 
+from soundfix.cluster import children
 from soundfix.cluster.connections import Port
 from soundfix.cluster.front.lender import MODULE, Lender
 from soundfix.cluster.tasks import running
@@ -22,7 +23,7 @@ async def answer_after_the_application_has_stopped():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         async with asyncio.timeout(60), running(lender.run()):
             await until(lambda: lender.is_up)
-            (front,) = (each for each in psutil.Process().children() if MODULE in " ".join(each.cmdline()))
+            (front,) = map(psutil.Process, children.pids(MODULE))
             async with Port(listener, None, lender).serving(web.Application()):
                 front.suspend()
                 lender.is_up = True

@@ -36,9 +36,7 @@ def compile() -> None:
         compile_locator(click.echo)
         click.echo("Replaying some small forests, to compile the calibrator.")
         _replay_sample()
-        for helper in helpers:
-            helper.process.join()
-        if any(helper.process.exitcode for helper in helpers):
+        if any(helper.process.wait() for helper in helpers):
             raise click.ClickException("the calibrator could not be compiled")
 
 

@@ -1,24 +1,15 @@
 """`soundfix node`: one node of a site."""
 
-import logging
-import os
-import resource
-import socket
+import contextlib
+import gc
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
-from msgspec.structs import replace
 
 from soundfix.cli import options
-from soundfix.cli.logs import log_to_stderr
-from soundfix.cluster.compiling import compile_locator
-from soundfix.cluster.files.carried import check_added
-from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.cluster.node import run_node
-from soundfix.cluster.tasks import run_until_signalled
-from soundfix.model.errors import InputError
-from soundfix.web.filters import warm_up_filters
-from soundfix.web.node_apps import WebApps
+from soundfix.cli.waiting import waiting
+from soundfix.cluster.forking import fork_server
 
 
 @click.command()
@@ -46,24 +37,18 @@ def node(
 
     Its data folder may be empty, old or damaged: it catches up before it votes or answers.
     """
-    settings = load_settings(path)
-    check_added(path)
-    if settings.backups and path.name != SETTINGS_FILE:
-        raise InputError(f"settings that have [backups] must be in a file named {SETTINGS_FILE}")
-    own = settings.node(name)
-    settings = replace(
-        settings,
-        http=settings.http.chosen(host, plain_http),
-        log=replace(settings.log, etcd=etcd or settings.log.etcd),
-    )
-    log_to_stderr(name)
-    compile_locator(logging.getLogger(__name__).info)
-    warm_up_filters()
-    # Array positions are sensitive, and so is every file that a node writes.
-    os.umask(0o077)
-    # Each feed client holds a socket, and the usual soft limit is 1,024.
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    apps = WebApps(settings, own, path.absolute().parent, urls)
-    inherited = None if port_fd is None else socket.socket(fileno=port_fd)
-    run_until_signalled(run_node(settings, replace(own, port=port or own.port), apps, inherited))
+    # The server loads the children's code while this process loads its own.
+    fork_server.start("soundfix.cluster.preload")
+    with waiting(lambda: "Starting"), _without_collections():
+        from soundfix.cli import serving
+    serving.serve(serving.read_settings(path, host, plain_http, etcd), path, name, port, port_fd, urls)
+
+
+@contextlib.contextmanager
+def _without_collections() -> Iterator[None]:
+    """Loading makes little garbage, and the search for it would take a tenth of the time."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()

@@ -9,7 +9,7 @@ import struct
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
+from typing import Any, Protocol
 from weakref import WeakKeyDictionary
 
 from soundfix.cluster.vitals import cpu_ns
@@ -31,7 +31,22 @@ _SLICE_NS = 300_000
 # How often a child is checked for having ended: at first, and once it has shown that it is in no hurry.
 _POLL_S, _SLOWEST_POLL_S = 0.02, 0.25
 
-_commands: WeakKeyDictionary[subprocess.Popen[bytes], str] = WeakKeyDictionary()
+
+class Child(Protocol):
+    """A program that was spawned, or a function that was forked. Its members are as in `subprocess.Popen`."""
+
+    @property
+    def pid(self) -> int: ...
+
+    @property
+    def returncode(self) -> int | None: ...
+
+    def poll(self) -> int | None: ...
+
+    def kill(self) -> None: ...
+
+
+_commands: WeakKeyDictionary[Child, str] = WeakKeyDictionary()
 
 
 def spawn(
@@ -43,8 +58,13 @@ def spawn(
     """
     tie = [sys.executable, "-I", "-S", "-c", _TIE_TO_PARENT, str(os.getpid()), str(int(orphaned))]
     child = subprocess.Popen([*tie, str(timer_slack_ns), *argv], **options)
-    _commands[child] = os.path.basename(argv[argv.index("-m") + 1] if "-m" in argv else argv[0])
+    register(child, os.path.basename(argv[0]))
     return child
+
+
+def register(child: Child, name: str) -> None:
+    """Has `pids` find a child that has begun."""
+    _commands[child] = name
 
 
 def die_with_parent() -> None:
@@ -87,9 +107,7 @@ def run_promptly(pid: int, niceness: int) -> None:
                 ctypes.CDLL(None).syscall(call, task, attributes, 0)
 
 
-async def until_exit(
-    child: subprocess.Popen[bytes], sleep: Callable[[float], Awaitable[None]] = asyncio.sleep
-) -> int:
+async def until_exit(child: Child, sleep: Callable[[float], Awaitable[None]] = asyncio.sleep) -> int:
     waited_s = 0.0
     while (code := child.poll()) is None:
         await sleep(wait_s := min(max(_POLL_S, waited_s / 10), _SLOWEST_POLL_S))

@@ -51,8 +51,8 @@ def _compile_side_by_side(waiting: list[str], tell: Callable[[str], None]) -> No
             while waiting and len(running) < num_cores:
                 running.append(Helper(_compile, waiting.pop(0)))
             # A helper that has failed leaves its work to the first real call, which will show the cause.
-            ended = wait([helper.process.sentinel for helper in running], _POLL_S)
-            for helper in [each for each in running if each.process.sentinel in ended]:
+            ended = wait([helper.pipe for helper in running], _POLL_S)  # A pipe closes with its helper.
+            for helper in [each for each in running if each.pipe in ended]:
                 running.remove(helper)
                 helper.close()
             if ended or time.monotonic() > told_s + _TELL_EVERY_S:

@@ -1,16 +1,14 @@
-"""Python functions in processes of their own: the one way to start them. Programs start by `children.spawn`.
+"""Python functions in processes of their own, each with a pipe to the process that asked for it.
 
-A helper is spawned, never forked. It ignores Ctrl-C, as its parent decides when to stop, and it ends with
-its parent, even one that is killed outright.
+A helper ignores Ctrl-C, as its parent decides when to stop, and it ends with its parent, even one that is
+killed outright. See `forking.py`. Programs start by `children.spawn`.
 """
 
 import contextlib
-import faulthandler
 import math
 import multiprocessing
 import os
 import pickle
-import signal
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -19,7 +17,10 @@ from multiprocessing.connection import Connection
 from threading import Event, Thread
 from typing import Any, BinaryIO, Generic, Self, TypeVar
 
+from soundfix.cluster.forking import Forked, fork_server
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
+
+_TITLE = "soundfix helper"
 
 _Item = TypeVar("_Item")
 
@@ -28,16 +29,20 @@ class Helper:
     """Runs `serve(pipe, *arguments)`, which must be importable by name."""
 
     def __init__(
-        self, serve: Callable[..., None], *arguments: object, look_every_s: float = LOOK_EVERY_S
+        self,
+        serve: Callable[..., None],
+        *arguments: object,
+        look_every_s: float = LOOK_EVERY_S,
+        niceness: int = 0,
     ) -> None:
+        """It has at least `niceness`. This does not wait for it to start."""
         self._look_every_s = look_every_s
         self._buffers: BinaryIO | None = None
         """A file in memory for `send_large`."""
-        context = multiprocessing.get_context("spawn")
-        self.pipe, theirs = context.Pipe()
-        self.process = context.Process(target=_live, args=(serve, theirs, *arguments), daemon=True)
-        self.process.start()
-        theirs.close()
+        self.pipe, theirs = multiprocessing.Pipe()
+        with theirs:
+            given = [theirs.fileno()]
+            self.process = Forked(_title(), _live, serve, arguments, descriptors=given, niceness=niceness)
 
     def send(self, message: object) -> None:
         """Raises OSError if the process has ended or stalled."""
@@ -69,14 +74,13 @@ class Helper:
         """A process that stalls is killed, as nothing else ends a wait in the middle of a message."""
 
         def watch() -> None:
-            assert self.process.pid is not None
-            vitals, left_s = Vitals(self.process.pid), patience_s
+            vitals, left_s = Vitals(pid), patience_s
             while not done.wait(min(self._look_every_s, left_s)):
                 if (left_s := left_s - self._look_every_s) <= 0 or vitals.has_stalled():
                     self.process.kill()
                     return
 
-        done = Event()
+        pid, done = self.process.pid, Event()
         (watcher := Thread(target=watch, name="watcher", daemon=True)).start()
         try:
             yield
@@ -87,7 +91,7 @@ class Helper:
     def close(self) -> None:
         """End the process."""
         self.process.kill()
-        self.process.join()
+        self.process.wait()
         self.pipe.close()
         if self._buffers:
             self._buffers.close()
@@ -123,19 +127,15 @@ def receive_large(pipe: Connection) -> Any:
     return pickle.loads(data, buffers=buffers)
 
 
-def _live(serve: Callable[..., None], *arguments: object) -> None:
-    faulthandler.enable()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    multiprocessing.current_process().daemon = False  # so that it may have helpers of its own
-    Thread(target=_end_with_parent, daemon=True).start()
-    serve(*arguments)
+def _title() -> str:
+    """Return, for a core's helper, "soundfix helper of core". A helper's helper has the same title."""
+    if not fork_server.title or fork_server.title.startswith(_TITLE):
+        return fork_server.title or _TITLE
+    return f"{_TITLE} of {fork_server.title.rpartition('.')[2].removesuffix('_process')}"
 
 
-def _end_with_parent() -> None:
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
+def _live(descriptors: list[int], serve: Callable[..., None], arguments: tuple[object, ...]) -> None:
+    serve(Connection(descriptors[0]), *arguments)
 
 
 def _send_items(

@@ -41,7 +41,6 @@ from soundfix.cluster.quorum.superseded import LeftOut
 from soundfix.cluster.quorum.voter import BeginLog
 from soundfix.cluster.replaced_histories import hand_in, take_reports
 from soundfix.cluster.roles.spare_cpus import SpareCpus
-from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service
 from soundfix.cluster.service_options import ServiceOptions
@@ -110,7 +109,7 @@ async def _run_in_folder(
         files = settings.http.certificate, settings.http.key
         port = Port(listener, clients_context(*files), lender := Lender(*files))
         spare_cpus = SpareCpus()
-        async with running(lender.run(), spare_cpus.run()), apps.running(), head_start() as start_worker:
+        async with running(lender.run(), spare_cpus.run()), apps.running():
             options = ServiceOptions(
                 first_tokens=first_tokens,
                 num_replicas=len(settings.replicas),
@@ -118,7 +117,6 @@ async def _run_in_folder(
                 calibrator=settings.calibration.options(),
                 calibrator_processes=settings.calibration.processes,
                 districts=settings.calibration.districts(),
-                start_worker=start_worker,
                 spare_cpus=spare_cpus,
                 parts=settings.parts.options(),
                 hardware=ThisMachine(runs_etcd=node.replica and not settings.embedded),

@@ -16,7 +16,6 @@ from prometheus_client import Gauge
 
 from soundfix.cluster.backup.encryption import CERTIFICATE_PREFIX
 from soundfix.cluster.backup.stored import Outcome, store_and_prune
-from soundfix.cluster.children import lower_priority
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import TRIAL_KEY
@@ -176,9 +175,8 @@ class BackupSchedule:
             progress = replace(progress, ids=ids, begun_s=service.now_s())
         await self._share(progress)
         task = backups, self._site_dir, service.name, self._folder, progress.ids, progress.last_read
-        helper = Helper(store_and_prune, *task)
+        helper = Helper(store_and_prune, *task, niceness=_NICENESS)
         try:
-            lower_priority(helper.process.pid or 0, _NICENESS)
             while not helper.pipe.poll():
                 await asyncio.sleep(_LOOK_EVERY_S / 4)
                 if progress_of(service) != progress:

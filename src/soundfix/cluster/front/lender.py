@@ -6,13 +6,13 @@ import functools
 import itertools
 import logging
 import socket
-import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
 from soundfix.cluster import children
+from soundfix.cluster.forking import fork_module
 from soundfix.cluster.front.lent import LentTransport
 from soundfix.cluster.front.wire import END, NUMBER_BYTES, Line, Message, Says, Settlement, encode
 from soundfix.cluster.vitals import Vitals
@@ -100,12 +100,11 @@ class Lender:
             await asyncio.get_running_loop().create_unix_connection(lambda: line, sock=ours[0])
             stack.callback(line.transport.abort)
             bodies = stack.enter_context(contextlib.closing(_Bodies(ours[2], line, self)))
-            given = [end.fileno() for end in theirs]
-            argv = [sys.executable, "-P", "-m", f"{__package__}.{MODULE}", *map(str, given), *self._paths]
-            child = children.spawn(argv, pass_fds=given)
+            child = fork_module(f"{__package__}.{MODULE}", [end.fileno() for end in theirs], *self._paths)
             try:
                 for end in theirs:
                     end.close()
+                await child.until_begun()
                 self._ends = line, ours[1], bodies
                 return await self._watch(line, child.pid)
             finally:

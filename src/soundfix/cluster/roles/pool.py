@@ -22,12 +22,12 @@ class WorkerLostError(RuntimeError):
 
 
 class ProcessPool:
-    """Deals objects round spawned processes, which start on first use and end with their parent."""
+    """Deals objects round processes, which start on first use and end with their parent."""
 
     def __init__(self, num_processes: int, patience_s: float = 300.0) -> None:
         """`patience_s` bounds one call, which may include compiling on a busy machine."""
         self.niceness = 0
-        """Its processes have at least this, also while they load their code."""
+        """Its processes have at least this."""
         self._num_processes = num_processes
         self._patience_s = patience_s
         self._aside: ProcessPool | None = None
@@ -35,8 +35,9 @@ class ProcessPool:
 
     def host(self, objects: Sequence[Any]) -> None:
         self.helpers = self.helpers or [Helper(_serve) for _ in range(self._num_processes)]
-        for helper in self.helpers if self.niceness else ():
-            lower_priority(helper.process.pid or 0, self.niceness)
+        with self._watching():
+            for helper in self.helpers if self.niceness else ():
+                lower_priority(helper.process.pid, self.niceness)
         self._exchange(None, objects)
 
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:

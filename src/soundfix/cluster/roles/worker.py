@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import faulthandler
 import gc
 import itertools
 import logging
@@ -10,7 +9,6 @@ import math
 import select
 import signal
 import socket
-import subprocess
 import sys
 import time
 from collections import deque
@@ -18,8 +16,8 @@ from collections.abc import AsyncIterator, Callable
 from typing import Protocol
 
 from soundfix.cluster import children
+from soundfix.cluster.forking import fork_module
 from soundfix.cluster.roles.messages import Message, Status, Unframer, frame
-from soundfix.cluster.roles.priorities import DISTRICT_NICENESS
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.districts.recovery import CRASH_MEMORY_S
 from soundfix.store.log.rest import LOOK_S
@@ -27,7 +25,6 @@ from soundfix.store.schema.blocks import ArchiveDamaged
 
 CORE, CALIBRATOR = "core_process", "calibrator_process"
 DISTRICTS = "calibration.districts_process"
-_SPARE_CORE = "core_process_spare"
 
 _READ_BYTES = 1 << 20
 # A child that has left this much unread is stuck.
@@ -38,8 +35,6 @@ _GLANCE_EVERY_S = 0.2
 _EXIT_DAMAGED = 3
 
 _LONGEST_BACKOFF_S = 10.0
-# A child is ended by a kill. Python's tracker then frees its semaphores, and would call that a leak.
-_QUIET_TRACKER = "-Wignore:::multiprocessing.resource_tracker"
 
 
 class WorkerEnded(Exception):
@@ -91,15 +86,13 @@ class Crashes:
 
 @contextlib.asynccontextmanager
 async def start_process(module: str) -> AsyncIterator[Worker]:
-    """The real `StartWorker`."""
+    """The real `StartWorker`. It waits while the fork server loads its code."""
     ours, theirs = socket.socketpair()
     with ours, theirs:
-        argv = [sys.executable, "-P", _QUIET_TRACKER, "-m", f"{__package__}.{module}", str(theirs.fileno())]
-        child = children.spawn(argv, pass_fds=[theirs.fileno()])
+        child = fork_module(f"{__package__}.{module}", [theirs.fileno()])
         theirs.close()
-        if module == DISTRICTS:
-            children.lower_priority(child.pid, DISTRICT_NICENESS)  # Its code takes seconds to load.
         try:
+            await child.until_begun()
             reader, writer = await asyncio.open_unix_connection(sock=ours, limit=_READ_BYTES)
             try:
                 yield _Process(child, reader, writer)
@@ -110,36 +103,9 @@ async def start_process(module: str) -> AsyncIterator[Worker]:
             await children.until_exit(child)
 
 
-@contextlib.asynccontextmanager
-async def head_start() -> AsyncIterator[StartWorker]:
-    """Give a `StartWorker` whose first core is loading its code already, while the node rejoins its peers.
-
-    A core that starts while another runs loads its code at a low priority.
-    """
-    async with contextlib.AsyncExitStack() as stack:
-        early, num_cores = [await stack.enter_async_context(start_process(CORE))], 0
-
-        @contextlib.asynccontextmanager
-        async def start(module: str) -> AsyncIterator[Worker]:
-            nonlocal num_cores
-            is_core = module == CORE
-            num_cores += is_core
-            try:
-                if is_core and early:
-                    async with stack.pop_all():
-                        yield early.pop()
-                else:
-                    async with start_process(_SPARE_CORE if is_core and num_cores > 1 else module) as worker:
-                        yield worker
-            finally:
-                num_cores -= is_core
-
-        yield start
-
-
 class _Process:
     def __init__(
-        self, child: subprocess.Popen[bytes], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, child: children.Child, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         self.is_still = False
         self._child = child
@@ -171,8 +137,11 @@ class _Process:
 
     async def _read(self, timeout_s: float | None) -> bytes:
         # The wait is in short turns, so that one pause of the whole node is not taken for the child's.
-        vitals, left_s = Vitals(self._child.pid), timeout_s or math.inf
-        glances = Vitals(self._child.pid, 1)
+        try:
+            pid = self._child.pid
+        except ProcessLookupError:
+            raise await self._ending() from None
+        vitals, glances, left_s = Vitals(pid), Vitals(pid, 1), timeout_s or math.inf
         for turn in itertools.takewhile(lambda turn: turn * _GLANCE_EVERY_S <= left_s, itertools.count(1)):
             try:
                 async with asyncio.timeout(self._glance_s) as self._turn:
@@ -229,8 +198,6 @@ class Parent:
 
 def run_child(serve: Callable[[Parent], None]) -> None:
     """The whole life of a child process."""
-    faulthandler.enable()  # A fatal signal then leaves each thread's stack in the node's log.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the node decides when to stop
     logging.basicConfig(level=logging.WARNING, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     try:
         with contextlib.suppress(ConnectionError):

@@ -1,8 +1,8 @@
 """Work on the archive that moves from a thread to a process of its own while there is much of it.
 
 A thread that works holds Python's lock, which the event loop then waits for at every turn. A process costs
-memory, and a second to start. So work begins on the caller's thread, and goes back there if the process ends
-or stalls. A small site never starts one.
+memory, and time for each message. So work begins on the caller's thread, and goes back there if the process
+ends or stalls. A small site never starts one.
 """
 
 import contextlib
@@ -12,7 +12,6 @@ from multiprocessing.connection import Connection
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 from weakref import WeakSet
 
-from soundfix.cluster import children
 from soundfix.cluster.helpers import Helper, receive_large
 from soundfix.cluster.vitals import LOOK_EVERY_S
 
@@ -42,7 +41,7 @@ class Terms(NamedTuple):
 class Offloaded(Generic[_Resource]):
     """A resource that is open here, and at times in a helper too. Only one of the two works at a time.
 
-    It belongs to one thread, which its helper does not outlive. Its calls block.
+    It belongs to one thread. Its calls block.
     """
 
     def __init__(
@@ -114,9 +113,8 @@ class Offloaded(Generic[_Resource]):
         return None
 
     def _new_helper(self) -> Helper:
-        helper = Helper(_serve, *self._start, look_every_s=self._terms.look_every_s)
-        children.lower_priority(helper.process.pid or 0, self._terms.niceness)
-        return helper
+        terms = self._terms
+        return Helper(_serve, *self._start, look_every_s=terms.look_every_s, niceness=terms.niceness)
 
     def _end_helper(self) -> None:
         """It has gone when this returns, so it can write no more."""
@@ -142,7 +140,6 @@ def _timed(work: Callable[..., object], resource: object, arguments: tuple[Any, 
 
 
 def _serve(pipe: Connection, opener: Callable[[], _Closable], warm_up: Callable[[], object]) -> None:
-    children.die_with_parent()
     with contextlib.suppress(EOFError, ConnectionError), contextlib.closing(opener()) as resource:
         warm_up()
         pipe.send(True)
