@@ -8,7 +8,7 @@ import asyncio
 from aiohttp import web
 
 from soundfix.web import params
-from soundfix.web.hub import location_events
+from soundfix.web.line_events import location_events
 
 
 class Queues:

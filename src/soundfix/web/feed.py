@@ -15,7 +15,8 @@ from soundfix.web import params
 from soundfix.web.archived_shares import Share, lines_past
 from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import EVERYTHING, FilterIndex
-from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
+from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream
+from soundfix.web.line_events import location_events
 from soundfix.web.pacing import while_client_reads
 from soundfix.web.sections import own_sections, with_latitudes
 from soundfix.web.written_lines import Piece

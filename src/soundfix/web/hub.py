@@ -12,7 +12,7 @@ import functools
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -22,8 +22,7 @@ from soundfix.cluster.service import Service
 from soundfix.connectors.sections import Section
 from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.arrays import Table
-from soundfix.model.location import Location, RegionState
-from soundfix.model.name_table import NameTable
+from soundfix.model.location import RegionState
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.ledger.settings import Role
 from soundfix.store.log.rest import LOOK_S
@@ -31,7 +30,7 @@ from soundfix.web.archived_shares import ArchivedShares
 from soundfix.web.catching_up import CatchingUp
 from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, places_near
 from soundfix.web.filters import EVERYTHING, FeedFilter, FilterIndex, areas_of
-from soundfix.web.sections import stand_in
+from soundfix.web.line_events import Events, Text
 from soundfix.web.written_lines import WrittenLines
 
 MIN_KEEPALIVE_S = 0.2
@@ -123,30 +122,13 @@ class Stream:
         """Whether it should be sent no more for now."""
         return self.transport.is_closing() or self.transport.get_write_buffer_size() > _BEHIND_BYTES
 
-    def write(self, events: bytes, now_s: float) -> None:
+    def write(self, events: Text, now_s: float) -> None:
         """Send whole Server-Sent Events."""
         if events and not self.transport.is_closing():
-            self.transport.write(b"%x\r\n%b\r\n" % (len(events), events) if self.framing.chunked else events)
+            if self.framing.chunked:
+                events = b"".join((b"%x\r\n" % len(events), events, b"\r\n"))
+            self.transport.write(events)
             self.wrote_s = now_s
-
-
-def location_events(
-    lines: PackedLines,
-    array_names: NameTable,
-    role: Role,
-    own_sections: tuple[Section, ...] = (),
-    judged_by: Sequence[Location] = (),
-) -> list[bytes]:
-    """Return some lines, each as an unnamed event.
-
-    `judged_by` has the places that decide their sections, if those may not be the published ones.
-    """
-    texts = lines.json(array_names) if role == "admin" else lines.viewer_json()
-    if own_sections:
-        placed = judged_by or lines.locations()
-        texts = [stand_in(own_sections, line) or text for line, text in zip(placed, texts, strict=True)]
-    cursors = lines.heads["cursor"].tolist()
-    return [b"id: %d\ndata: %b\n\n" % each for each in zip(cursors, texts, strict=True)]
 
 
 @dataclass
@@ -224,7 +206,7 @@ class Hub:
         if not self._passed or now_s > self._passed[-1][1] + _PASSED_EVERY_S:
             self._passed.append((last, now_s))
         if EVERYTHING in self._live:
-            self._send(lines.lines, {EVERYTHING: list(range(len(lines)))}, last, now_s)
+            self._send(lines.lines, {EVERYTHING: range(len(lines))}, last, now_s)
         after = last - len(lines)
         if self._index and len(cursors := self.boxes.near(self._index.areas, after, last, len(lines))):
             self.boxes.narrow(near := lines.only(cursors - (after + 1)))
@@ -362,27 +344,26 @@ class Hub:
             stream.ended = True
             self.release(stream)
 
-    def _send(self, lines: PackedLines, shares: dict[FeedFilter, list[int]], last: int, now_s: float) -> None:
+    def _send(
+        self, lines: PackedLines, shares: Mapping[FeedFilter, Sequence[int]], last: int, now_s: float
+    ) -> None:
         """Send each filter's rows of some lines. The feed has no others for it up to the cursor `last`."""
-        wanted_rows = defaultdict[_Sight, set[int]](set)
+        wanted_rows = defaultdict[_Sight, list[Sequence[int]]](list)
         for wanted, rows in shares.items():
             for sight in {stream.sight for stream in self._live[wanted]}:
-                wanted_rows[sight].update(rows)
+                wanted_rows[sight].append(rows)
         names = self._service.feed.array_names
-        events = {
-            sight: dict(zip(own, location_events(lines.take(list(own)), names, *sight), strict=True))
-            for sight, own in wanted_rows.items()
-        }
+        events = {sight: Events.of_some(lines, own, names, *sight) for sight, own in wanted_rows.items()}
         for wanted, rows in shares.items():
             for start in range(0, len(rows), BATCH_LINES):
-                batch, pieces = rows[start : start + BATCH_LINES], dict[_Sight, bytes]()
+                batch, pieces = rows[start : start + BATCH_LINES], dict[_Sight, Text]()
                 cursor = lines.heads["cursor"].item(batch[-1]) if start + BATCH_LINES < len(rows) else last
                 for stream in tuple(self._live.get(wanted, ())):
                     if (sight := stream.sight) not in pieces:
-                        pieces[sight] = b"".join(map(events[sight].__getitem__, batch))
+                        pieces[sight] = events[sight].at(batch)
                     self._offer(stream, pieces[sight], cursor, now_s)
 
-    def _offer(self, stream: Stream, events: bytes, cursor: int, now_s: float) -> None:
+    def _offer(self, stream: Stream, events: Text, cursor: int, now_s: float) -> None:
         stream.write(events, now_s)
         if stream.is_full:
             stream.cursor = cursor

@@ -23,7 +23,7 @@ KERNELS = (
     *(repeats.sift, repeats._split, packing.round_measurements, usual.apply_rows),
     *(index.append_rows, index._link_all, index._find_all, copies._match, flood_gate._charge),
     *(recent._keep, recent._follow_links, recent._lines_of, outlines._read, concerns.concern_bits),
-    *(plain._read, name_table._index, name_table._hash_lines, rendering.with_labels, loads.count_reports),
+    *(plain._read, name_table._index, name_table._hash_lines, rendering.render, loads.count_reports),
     *(routing._pick_reports, routing._mark, routing._pick_lines),
     *(races._add, races._judge, stamping._stamp),  # A new ledger runs these, and those just above.
 )

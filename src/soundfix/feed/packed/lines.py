@@ -19,7 +19,7 @@ from soundfix.feed.packed.integers import (
 )
 from soundfix.feed.packed.layout import HEAD, LABELS, STATUS_BITS
 from soundfix.feed.packed.outlines import Outlines, read_outlines
-from soundfix.feed.packed.rendering import read_labels, read_report_ids, render, with_labels
+from soundfix.feed.packed.rendering import read_labels, read_report_ids, render
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import brief
 from soundfix.model.location import Location
@@ -28,6 +28,7 @@ from soundfix.model.name_table import NameTable
 LABELS_MARK = bytes([LABELS])
 
 _NUMBERS_A_HEAD = 4  # The log has a body's size and the three ids.
+_NO_LABELS = np.zeros(0, np.int64), np.zeros((0, 3), np.int64), np.zeros(0, np.uint8), np.zeros(0, np.int64)
 _decode_lines = msgspec.json.Decoder(Location).decode_lines
 
 
@@ -99,21 +100,27 @@ class PackedLines:
 
     def viewer_json(self) -> list[bytes]:
         """Return each line as published, but for its `reports`."""
-        return render(self.heads, self.bodies, False).tobytes().split(b"\n")[:-1]
+        return self.written(None, False)[0].tobytes().split(b"\n")[:-1]
 
     def json(self, array_names: Sequence[str] | NameTable) -> list[bytes]:
         """Return each line as published, given the names in the site's roster."""
+        return self.written(array_names, False)[0].tobytes().split(b"\n")[:-1]
+
+    def written(self, array_names: Sequence[str] | NameTable | None, as_events: bool) -> tuple[Bytes, Ints]:
+        """Return what `render` does. Without the roster's names, the lines lack their `reports`."""
+        if array_names is None:
+            return render(self.heads, self.bodies, *_NO_LABELS, as_events)
         edges, labels = read_labels(self.heads, self.bodies)
         if not isinstance(array_names, NameTable):
             arrays, labels[:, 0] = np.unique(labels[:, 0], return_inverse=True)
             array_names = NameTable([array_names[array] for array in arrays.tolist()])
         array_names.catch_up()
-        text, starts = render(self.heads, self.bodies, True), array_names.starts[: len(array_names) + 1]
-        return with_labels(text, edges, labels, array_names.text, starts).tobytes().split(b"\n")[:-1]
+        starts = array_names.starts[: len(array_names) + 1]
+        return render(self.heads, self.bodies, edges, labels, array_names.text, starts, as_events)
 
     def locations(self) -> list[Location]:
         """Return the lines decoded, without their `reports`."""
-        return _decode_lines(render(self.heads, self.bodies, False).data)
+        return _decode_lines(self.written(None, False)[0].data)
 
     def report_ids(self) -> tuple[Ints, Ints]:
         """Return where each line's reports begin among all, with one edge more for the end, and their ids."""

@@ -9,6 +9,7 @@ import numpy as np
 
 from soundfix.feed.history import LABEL_BYTES, Revision
 from soundfix.feed.packed import layout
+from soundfix.feed.packed.digits import LETTER_A, MINUS, POINT, ZERO
 from soundfix.feed.packed.integers import (
     MOST_VARINT_BYTES,
     Bytes,
@@ -34,12 +35,8 @@ from soundfix.feed.packed.layout import (
 )
 from soundfix.feed.packed.lines import LABELS_MARK, PackedLines
 from soundfix.feed.packed.rendering import (
-    LETTER_A,
     LINE_END,
-    MINUS,
-    POINT,
     REPORTS_FIELD,
-    ZERO,
     put_pieces,
     written_s,
 )
@@ -285,7 +282,7 @@ def _pack(text: Bytes, shapes: Table, reports: Ints, freed: Ints, heads: Table) 
             at = put_bytes(bodies, put_varint(bodies, at, mask ^ USUAL_MASK), scratch, 0, size)
             for array in freed[: shape["num_freed"]]:
                 at = put_signed(bodies, at, array)
-            size = put_pieces(scratch, 0, head, bodies, values, False)
+            size = put_pieces(scratch, 0, head, bodies, values)
             fits = size == end - start and has_bytes(scratch, 0, text, start, end)
             unfit[num_unfit], num_unfit = row, num_unfit + (not fits)
         head["size"], start, first = at - head["start"], end + 1, stop

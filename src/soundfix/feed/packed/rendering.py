@@ -7,38 +7,77 @@ import math
 
 import numpy as np
 
+from soundfix.compiler.words import WORD_BYTES, lowest_bit
 from soundfix.feed.packed import layout
+from soundfix.feed.packed.digits import (
+    put_base_36,
+    put_natural,
+    put_number,
+    put_text,
+    put_whole,
+    put_word,
+    word_of,
+)
 from soundfix.feed.packed.integers import (
     Bytes,
     get_column,
     get_signed,
     get_varint,
-    put_bytes,
     skip_column,
 )
 from soundfix.feed.packed.layout import (
     DECIMALS,
-    EDGES,
-    FIXED_TEXT,
     FORMS,
     LABELS_PIECE,
     MASKS,
     MOST_GROWTH_BYTES,
     NUM_PIECES,
+    PIECES,
     SCALES,
     STATUS_BITS,
     USUAL_MASK,
 )
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import brief
+from soundfix.model.jit import brief, inlined
 
-LINE_END, MINUS, POINT, ZERO, LETTER_A, OPEN_LIST, CLOSE_LIST, COMMA = b"\n-.0a[],"
+LINE_END, CLOSE_LIST, COMMA = b"\n],"
 REPORTS_FIELD = b',"reports":'
-_REPORTS_FIELD = np.frombuffer(REPORTS_FIELD, np.uint8)
+_REPORTS_FIELD = np.array(list(REPORTS_FIELD + bytes(WORD_BYTES)), np.uint8)
+_FIRST_LABEL, _NEXT_LABEL, _ID, _DATA, _LINE_ENDS = map(
+    word_of, (b"[[", b",[", b"id: ", b"\ndata: ", b"\n\n")
+)
 _MOST_LABEL_BYTES = len("[,,],") + 2 * len(str(-(2**63)))  # besides its array's name
-_IN_BODY = np.flatnonzero(np.isin(FORMS, (layout.NUMBER, layout.TIME, layout.TEXT, layout.LABELS)))
+_MOST_FRAME_BYTES = len(f"id: {2**63}\ndata: \n\n") + len(REPORTS_FIELD) + len("[]")
 _PUBLISHED_DECIMALS = 7  # These tell any two of this century's times apart that a float can.
+
+# Each piece's fixed text as words. Writing as many for each piece is quicker than choosing.
+_OPENING_BYTES = np.array([len(piece.opening) for piece in PIECES])
+_OPENINGS = np.array(
+    [
+        [
+            word_of(piece.opening[at : at + WORD_BYTES].encode())
+            for at in range(0, max(_OPENING_BYTES), WORD_BYTES)
+        ]
+        for piece in PIECES
+    ]
+)
+_CLOSING_BYTES = np.array([len(piece.closing) for piece in PIECES])
+_CLOSINGS = np.array([word_of(piece.closing.encode()) for piece in PIECES])
+# These have a bit for each piece by its place in `PIECES`, so the next one is the lowest bit.
+_BEFORE_LABELS = (1 << LABELS_PIECE) - 1
+_IN_BODY = sum(
+    1 << place
+    for place, piece in enumerate(PIECES)
+    if piece.form in (layout.NUMBER, layout.TIME, layout.TEXT, layout.LABELS)
+)
+_PLACES = np.array(
+    [
+        [sum(1 << place for place, mask in enumerate(MASKS) if mask & value << shift) for value in range(256)]
+        for shift in range(0, max(piece.bit for piece in PIECES) + 1, 8)
+    ]
+)
+"""For each byte of a mask, and each value of that byte."""
 
 
 @kernel
@@ -62,131 +101,33 @@ def skip_ids(head: Record, bodies: Bytes) -> tuple[int, int]:
     return count, at
 
 
+@inlined
+def _in_order(mask: int) -> int:
+    """Return the pieces of a mask, each as the bit of its place in `PIECES`."""
+    pieces = 0
+    for byte in range(len(_PLACES)):
+        pieces |= _PLACES[byte, mask >> 8 * byte & 0xFF]
+    return pieces
+
+
 @kernel
 def read_pieces(head: Record, bodies: Bytes, values: Ints) -> int:
     """Return a `PIECED` body's mask, and fill in each piece's number, or the place of its text or labels."""
     mask, at = get_varint(bodies, skip_ids(head, bodies)[1])
     mask ^= USUAL_MASK
-    for piece in _IN_BODY:
-        form = FORMS[piece] if mask & MASKS[piece] else layout.NOTHING
+    pieces, origin_s = _in_order(mask) & _IN_BODY, written_s(head)
+    while pieces:
+        piece, pieces = lowest_bit(pieces), pieces & pieces - 1
+        form = FORMS[piece]
         if form in (layout.NUMBER, layout.TIME):
             value, at = get_signed(bodies, at)
-            values[piece] = value + (written_s(head) * SCALES[piece] if form == layout.TIME else 0)
-        elif form in (layout.TEXT, layout.LABELS):
+            values[piece] = value + (origin_s * SCALES[piece] if form == layout.TIME else 0)
+        else:
             values[piece] = at
             size, at = get_varint(bodies, at)
             at += size
     values[layout.END_PIECE] = at
     return mask
-
-
-@kernel
-def _put_digits(text: Bytes, at: int, value: int, base: int, least: int) -> int:
-    """Write a number that is not negative, in base 10 or 36 and with at least so many digits."""
-    stop = at
-    while value > 0 or stop < at + least:
-        rest = value // 10 if base == 10 else value // 36  # A division by a constant is much quicker.
-        digit = value - rest * base
-        text[stop] = ZERO + digit if digit < 10 else LETTER_A + digit - 10
-        stop, value = stop + 1, rest
-    for step in range((stop - at) // 2):
-        text[at + step], text[stop - 1 - step] = text[stop - 1 - step], text[at + step]
-    return stop
-
-
-@kernel
-def _put_whole(text: Bytes, at: int, value: int) -> int:
-    """Write any 64-bit number, even the least, which has no opposite."""
-    if value >= 0:
-        return _put_digits(text, at, value, 10, 1)
-    text[at], tens = MINUS, -((value + 9) // 10)
-    return _put_digits(text, _put_digits(text, at + 1, tens, 10, 0), -(value + 10 * tens), 10, 1)
-
-
-@kernel
-def _put_number(text: Bytes, at: int, value: int, decimals: int) -> int:
-    """Write value / 10**decimals. With any decimals, at least one follows the point."""
-    if value < 0:
-        text[at], at, value = MINUS, at + 1, -value
-    while decimals > 1 and value % 10 == 0:
-        value, decimals = value // 10, decimals - 1
-    at = _put_digits(text, at, value, 10, decimals + 1)
-    if decimals == 0:
-        return at
-    for place in range(at, at - decimals, -1):
-        text[place] = text[place - 1]
-    text[at - decimals] = POINT
-    return at + 1
-
-
-@kernel
-def _put_published(text: Bytes, at: int, time_s: float) -> int:
-    """Write a time with the fewest decimals that give the same float back."""
-    whole, decimals, scale = math.floor(time_s), 1, 10
-    while decimals < _PUBLISHED_DECIMALS and whole + round((time_s - whole) * scale) / scale != time_s:
-        decimals, scale = decimals + 1, scale * 10
-    return _put_number(text, at, whole * scale + round((time_s - whole) * scale), decimals)
-
-
-@kernel
-def _put_from_head(text: Bytes, at: int, head: Record, form: int) -> int:
-    if form == layout.PUBLISHED:
-        return _put_published(text, at, head["published_s"])
-    values = head["event"], head["incident"], head["merged_into"], head["epoch"]
-    value = head["cursor"] if form == layout.CURSOR else values[form - layout.EVENT]
-    return _put_digits(text, at, value, 36 if form <= layout.MERGED_INTO else 10, 1)
-
-
-@kernel
-def put_pieces(text: Bytes, at: int, head: Record, bodies: Bytes, values: Ints, whole: bool) -> int:
-    """Write a `PIECED` line. If it is to be `whole`, the byte `LABELS` marks the place for its `reports`."""
-    mask = read_pieces(head, bodies, values)
-    for piece in range(NUM_PIECES):
-        if not mask & MASKS[piece]:
-            continue
-        at, form = put_bytes(text, at, FIXED_TEXT, EDGES[2 * piece], EDGES[2 * piece + 1]), FORMS[piece]
-        if form <= layout.CURSOR:
-            at = _put_from_head(text, at, head, form)
-        elif form in (layout.NUMBER, layout.TIME, layout.COUNT):
-            value = skip_ids(head, bodies)[0] if form == layout.COUNT else values[piece]
-            at = _put_number(text, at, value, DECIMALS[piece])
-        elif form == layout.TEXT:
-            size, start = get_varint(bodies, values[piece])
-            at = put_bytes(text, at, bodies, start, start + size)
-        elif form == layout.LABELS and whole:
-            text[at], at = layout.LABELS, at + 1
-        at = put_bytes(text, at, FIXED_TEXT, EDGES[2 * piece + 1], EDGES[2 * piece + 2])
-    return at
-
-
-@kernel
-def _put_spelt(text: Bytes, at: int, head: Record, bodies: Bytes, whole: bool) -> int:
-    is_shown = True
-    for place in range(skip_ids(head, bodies)[1], head["start"] + head["size"]):
-        byte = int(bodies[place])
-        if byte <= layout.CURSOR:
-            at = _put_from_head(text, at, head, byte)
-        elif byte == layout.LABELS:
-            is_shown = whole or not is_shown
-        elif is_shown:
-            text[at], at = byte, at + 1
-    return at
-
-
-@brief
-def render(heads: Table, bodies: Bytes, whole: bool) -> Bytes:
-    """Return the lines' JSON, each with a line end. See `put_pieces` for `whole`."""
-    size = at = 0
-    for head in heads:
-        size += int(head["size"]) + MOST_GROWTH_BYTES
-    text, values = np.empty(size, np.uint8), np.empty(NUM_PIECES, np.int64)
-    for head in heads:
-        if is_spelt(head, bodies):
-            at = _put_spelt(text, at, head, bodies, whole)
-        else:
-            at = put_pieces(text, at, head, bodies, values, whole)
-        text[at], at = LINE_END, at + 1
-    return text[:at]
 
 
 @kernel
@@ -228,27 +169,119 @@ def read_labels(heads: Table, bodies: Bytes) -> tuple[Ints, Ints]:
     return edges, labels[: edges[-1]]
 
 
-@brief
-def with_labels(text: Bytes, edges: Ints, labels: Ints, names: Bytes, starts: Ints) -> Bytes:
-    """Return rendered lines with what `read_labels` gives in its places. The rest is a `NameTable`'s."""
-    size = len(text) + len(edges) * (len(_REPORTS_FIELD) + 1)
+@kernel
+def _put_published(text: Bytes, at: int, time_s: float) -> int:
+    """Write a time with the fewest decimals that give the same float back."""
+    whole, decimals, scale = math.floor(time_s), 1, 10
+    while decimals < _PUBLISHED_DECIMALS and whole + np.rint((time_s - whole) * scale) / scale != time_s:
+        decimals, scale = decimals + 1, scale * 10
+    return put_number(text, at, whole * scale + int(np.rint((time_s - whole) * scale)), decimals)
+
+
+@inlined
+def _put_from_head(text: Bytes, at: int, head: Record, form: int) -> int:
+    if form == layout.PUBLISHED:
+        return _put_published(text, at, head["published_s"])
+    if form <= layout.MERGED_INTO:
+        ids = head["event"], head["incident"], head["merged_into"]
+        return put_base_36(text, at, ids[form - layout.EVENT])
+    return put_natural(text, at, head["cursor"] if form == layout.CURSOR else head["epoch"])
+
+
+@kernel
+def _put_pieces(text: Bytes, at: int, head: Record, bodies: Bytes, values: Ints, pieces: int) -> int:
+    """Write some pieces of a line that `read_pieces` has read. Each is a bit, by its place in `PIECES`."""
+    while pieces:
+        piece, pieces = lowest_bit(pieces), pieces & pieces - 1
+        for word in range(_OPENINGS.shape[1]):
+            put_word(text, at + WORD_BYTES * word, _OPENINGS[piece, word], WORD_BYTES)
+        at, form = at + _OPENING_BYTES[piece], FORMS[piece]
+        if form in (layout.NUMBER, layout.TIME):
+            at = put_number(text, at, values[piece], DECIMALS[piece])
+        elif form <= layout.CURSOR:
+            at = _put_from_head(text, at, head, form)
+        elif form == layout.TEXT:
+            size, start = get_varint(bodies, values[piece])
+            at = put_text(text, at, bodies, start, start + size)
+        elif form == layout.COUNT:
+            at = put_natural(text, at, get_varint(bodies, head["start"] + 1)[0])
+        at = put_word(text, at, _CLOSINGS[piece], _CLOSING_BYTES[piece])
+    return at
+
+
+@kernel
+def put_pieces(text: Bytes, at: int, head: Record, bodies: Bytes, values: Ints) -> int:
+    """Write a `PIECED` line without its `reports`. It needs room as if it grew by `MOST_GROWTH_BYTES`."""
+    return _put_pieces(text, at, head, bodies, values, _in_order(read_pieces(head, bodies, values)))
+
+
+@kernel
+def _put_labels(text: Bytes, at: int, labels: Ints, names: Bytes, starts: Ints) -> int:
+    """Write the field `reports` from some rows of `read_labels`. The rest is a `NameTable`'s."""
+    at = put_text(text, at, _REPORTS_FIELD, 0, len(REPORTS_FIELD))
     for label in range(len(labels)):
-        size += starts[labels[label, 0] + 1] - starts[labels[label, 0]] + _MOST_LABEL_BYTES
-    whole, at, done = np.empty(size, np.uint8), 0, 0
-    for line in range(len(edges) - 1):
-        if edges[line] == edges[line + 1]:
-            continue
-        mark = done
-        while text[mark] != layout.LABELS:
-            mark += 1
-        at, done = put_bytes(whole, at, text, done, mark), mark + 1
-        at = put_bytes(whole, at, _REPORTS_FIELD, 0, len(_REPORTS_FIELD))
-        for label in range(edges[line], edges[line + 1]):
-            whole[at], whole[at + 1] = COMMA if label > edges[line] else OPEN_LIST, OPEN_LIST
-            at = put_bytes(whole, at + 2, names, starts[labels[label, 0]], starts[labels[label, 0] + 1] - 1)
-            for column in (1, 2):
-                whole[at] = COMMA
-                at = _put_whole(whole, at + 1, labels[label, column])
-            whole[at], at = CLOSE_LIST, at + 1
-        whole[at], at = CLOSE_LIST, at + 1
-    return whole[: put_bytes(whole, at, text, done, len(text))]
+        array = labels[label, 0]
+        at = put_word(text, at, _NEXT_LABEL if label else _FIRST_LABEL, 2)
+        at = put_text(text, at, names, starts[array], starts[array + 1] - 1)
+        at = put_whole(text, put_word(text, at, COMMA, 1), labels[label, 1])
+        at = put_whole(text, put_word(text, at, COMMA, 1), labels[label, 2])
+        at = put_word(text, at, CLOSE_LIST, 1)
+    return put_word(text, at, CLOSE_LIST, 1)
+
+
+@kernel
+def _put_spelt(text: Bytes, at: int, head: Record, bodies: Bytes, whole: bool) -> int:
+    is_shown = True
+    for place in range(skip_ids(head, bodies)[1], head["start"] + head["size"]):
+        byte = int(bodies[place])
+        if byte <= layout.CURSOR:
+            at = _put_from_head(text, at, head, byte)
+        elif byte == layout.LABELS:
+            is_shown = whole or not is_shown
+        elif is_shown:
+            text[at], at = byte, at + 1
+    return at
+
+
+@kernel
+def _most_bytes(heads: Table, labels: Ints, names: Bytes, starts: Ints) -> int:
+    size = len(heads) * (MOST_GROWTH_BYTES + _MOST_FRAME_BYTES) + len(labels) * _MOST_LABEL_BYTES
+    for row in range(len(heads)):
+        size += int(heads[row]["size"])
+    # A large site's names are not in the processor's cache. In these short loops it waits for many at once.
+    for label in range(len(labels)):
+        size += starts[labels[label, 0] + 1] - starts[labels[label, 0]]
+    for label in range(len(labels)):
+        size += int(names[starts[labels[label, 0]]] == LINE_END)
+    return size
+
+
+@brief
+def render(
+    heads: Table, bodies: Bytes, label_edges: Ints, labels: Ints, names: Bytes, starts: Ints, as_events: bool
+) -> tuple[Bytes, Ints]:
+    """Return the lines' JSON, and where each line begins, with one edge more for the end.
+
+    They have their `reports` if there are `label_edges`. Those and the `labels` are from `read_labels`, and
+    the next two are a `NameTable`'s. Each line has a line end, or is a Server-Sent Event with its cursor.
+    """
+    text, edges = (
+        np.empty(_most_bytes(heads, labels, names, starts), np.uint8),
+        np.zeros(len(heads) + 1, np.int64),
+    )
+    values, whole, at = np.empty(NUM_PIECES, np.int64), len(label_edges) > 0, 0
+    for row in range(len(heads)):
+        head = heads[row]
+        if as_events:
+            at = put_natural(text, put_word(text, at, _ID, len(b"id: ")), head["cursor"])
+            at = put_word(text, at, _DATA, len(b"\ndata: "))
+        if is_spelt(head, bodies):
+            at = _put_spelt(text, at, head, bodies, whole)
+        else:
+            pieces = _in_order(read_pieces(head, bodies, values))
+            at = _put_pieces(text, at, head, bodies, values, pieces & _BEFORE_LABELS)
+            if whole and label_edges[row] < label_edges[row + 1]:
+                at = _put_labels(text, at, labels[label_edges[row] : label_edges[row + 1]], names, starts)
+            at = _put_pieces(text, at, head, bodies, values, pieces & ~_BEFORE_LABELS)
+        at = edges[row + 1] = put_word(text, at, _LINE_ENDS, 1 + as_events)
+    return text[:at], edges
