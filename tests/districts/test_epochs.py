@@ -14,20 +14,23 @@ from soundfix.calibrate.state.sim3 import Sim3, tied_axes
 from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.cluster.roles.core_epochs import CoreEpochs
 from soundfix.cluster.roles.pool import ProcessPool
-from soundfix.districts.assignment import assign
-from soundfix.districts.compose import compose
+from soundfix.districts.assignment import Assignment, assign
+from soundfix.districts.compose import Composer, compose
 from soundfix.districts.district import District
 from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.handover import heirs_of, with_homes_kept
 from soundfix.districts.plan import NO_DISTRICT
 from soundfix.districts.routine import Reading, is_routine, is_routine_for
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.numbering import UNNUMBERED
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.own_regions import keepers
+from soundfix.site.parts.ground import Ground
 from soundfix.site.replay import Inline
 from soundfix.site.replaying.calibration_run import Hosting
 from soundfix.store.schema.district_epochs import Chain, VersionChain
-from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.epochs import TABLES, pack_calibration
 from tests.support.districts.sites import calibrated, cut, recording_of, start
 
 OPTIONS = CalibratorOptions()
@@ -309,9 +312,10 @@ def test_a_core_enters_its_own_news_at_once_and_any_other_epoch_within_a_minute(
         homes=lambda *_: list(site.versions),
         site_epoch=lambda number: readings[number].epoch,
         versions=lambda number, _: readings[number].versions,
-        around=lambda *_: None,
+        for_part=lambda *_: None,
     )
-    entered, ground = [], SimpleNamespace(read_arrays=np.array([own, *rest]))
+    assignment = SimpleNamespace(owns_from=UNNUMBERED)
+    entered, ground = [], SimpleNamespace(read_arrays=np.array([own, *rest]), assignment=assignment)
     core = SimpleNamespace(ground=ground, needs_epoch=False, prepare=lambda n, *_: n, enter=entered.append)
     epochs = CoreEpochs(core, SimpleNamespace(districts=reader), Inline())
     for stored, now_s in (
@@ -329,3 +333,15 @@ def test_a_core_enters_its_own_news_at_once_and_any_other_epoch_within_a_minute(
         epochs.follow(stored, now_s, wait=False)
         entered.append(-now_s)
     assert entered == [1, 0, -4, 3, -8, -12, -16, -47, 5, -49, -50, 6, -57, 40, -58]
+
+
+def test_a_part_gets_the_same_calibration_and_keepers_from_only_the_arrays_that_it_needs(site):
+    own = np.flatnonzero(np.arange(200) % 5 == 3)
+    ground, versions = Ground(Assignment(1, 1, own, own[:9] + 1, own[:0]), 200), list(site.versions.values())
+    needed = Composer().compose(site.plan, site.epoch.stitch, versions, needed=ground.read_arrays)
+    assert 40 < len(needed.placements) < len(site.whole.placements) / 2
+    assert keepers(needed) == keepers(site.whole)
+    found, due = ground.narrow(needed), ground.narrow(site.whole)
+    for table in TABLES:
+        for name in getattr(due, table).dtype.names:
+            np.testing.assert_allclose(getattr(found, table)[name], getattr(due, table)[name], 1e-12, 1e-12)

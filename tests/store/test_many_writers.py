@@ -20,6 +20,7 @@ from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
 from soundfix.store.queries.events import as_revisions
 from soundfix.store.schema.records import LEADER, Feed, PartsPlan, part_seat
+from soundfix.store.schema.state_rows import HeadReader
 from soundfix.store.segments.files import SegmentMissing, folder_of
 from soundfix.store.segments.sealing import write_next
 from tests.support.store.ledgers import BASE, START_S, Store, location, name_of
@@ -269,3 +270,19 @@ def test_lines_that_were_sifted_for_some_arrays_serve_fewer_and_are_sifted_again
     for arrays in ([1, 2], [2], [1, 2], [2, 3], [1]):
         found = lines.events_between(START_S - 60, START_S + 60, BASE + 9, np.isin(np.arange(9), arrays))
         assert [each.report_ids[0] for each in found] == arrays
+
+
+def test_a_core_reads_the_same_head_as_the_whole_state_gives(store):
+    reader = HeadReader()
+    for part, state, checkpoint in (
+        (0, "healthy", None),
+        (1, "healthy", b"a"),
+        (0, "degraded", b"b"),
+        (1, None, b"c"),
+    ):
+        regions = state and [region(f"r{part}", state)]
+        write(store, part, line(store.state.cursor - BASE + 1), regions=regions, checkpoint=checkpoint)
+        store.flush()
+        head = reader.read([block for (block,) in store.archive.essential("state")])
+        assert head == store.archive.state().head()
+    assert head.checkpoints == {0: b"b", 1: b"c"} and len(head.regions) == 2

@@ -45,9 +45,17 @@ class Composer:
         self._shares: dict[int, _Share] = {}
 
     def compose(
-        self, plan: Plan, stitch: Stitch, versions: Sequence[Version], arrays: Ints | None = None
+        self,
+        plan: Plan,
+        stitch: Stitch,
+        versions: Sequence[Version],
+        arrays: Ints | None = None,
+        needed: Ints | None = None,
     ) -> Calibration:
-        """Do as `compose`. Given distinct `arrays`, keep only those, and number them in that order."""
+        """Do as `compose`. Given distinct `arrays`, keep only those, and number them in that order.
+
+        Given those that are `needed`, it may leave out any other but the lowest-numbered of each region.
+        """
         if len(versions) == 1 and versions[0].plan == 0:
             whole = versions[0].calibration
             everywhere = np.ones(len(whole.placements), bool)
@@ -59,6 +67,7 @@ class Composer:
         for version in versions:
             numbers = numbering.of(version.arrays) if numbering else version.arrays
             own = np.flatnonzero((plan.home_of(version.arrays) == version.district) & (numbers != UNNUMBERED))
+            own = own if needed is None else _needed_among(own, version, needed)
             excerpts.append(self._shares[version.district].of(version, own, numbers[own], stitch))
             homed.append(numbers[own])
         whole, numbers = side_by_side(excerpts), np.concatenate(homed)
@@ -148,6 +157,17 @@ class _Share:
             return excerpt(named, own, numbers, _are_in_pieces(version))
 
         return self._excerpt.result((*_identity(version), _bytes(own, numbers), verdicts), make)
+
+
+def _needed_among(own: Ints, version: Version, needed: Ints) -> Ints:
+    """Return those of some of a version's arrays that are needed, or the first of their regions."""
+    found, numbers = version.calibration, version.arrays[own]
+    if len(found.solutions):  # Each of those is stitched by all its hearers.
+        return own
+    rows = np.append(found.arrays["placement"], NO_ROW).take(own, mode="clip")
+    regions = np.append(found.placements["region"], NO_ROW)[rows]
+    np.minimum.at(firsts := np.full(len(found.regions) + 1, UNNUMBERED), regions, numbers)
+    return own.compress(np.isin(numbers, needed, kind="table") | (numbers == firsts[regions]))
 
 
 def maps_of(version: Version, stitch: Stitch) -> bytes:

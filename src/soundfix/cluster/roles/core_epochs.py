@@ -9,6 +9,7 @@ from concurrent.futures import Executor, Future
 
 from soundfix.districts.epochs import ROUTINE_GAP_S
 from soundfix.districts.routine import Reading, is_routine_for
+from soundfix.model.numbering import UNNUMBERED
 from soundfix.site.parts.ground import Ground
 from soundfix.site.parts.prepared import Prepared
 from soundfix.site.site import Site
@@ -57,4 +58,7 @@ class CoreEpochs:
             if may_pass and self._reading and is_routine_for(arrays, self._reading, reading):
                 return None
         self._reading = reading
-        return self._site.prepare(number, reader.around(number, arrays), ground)
+        # The part that is home to new arrays must see what lies around them. The others need a third as much.
+        if arrays is None or ground.assignment.owns_from != UNNUMBERED:
+            return self._site.prepare(number, reader.around(number, arrays), ground)
+        return self._site.prepare(number, reader.for_part(number, arrays), ground)

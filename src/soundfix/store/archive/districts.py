@@ -172,6 +172,11 @@ class DistrictReader:
         """Return `of_districts` for the homes of these arrays. None stands for all."""
         return self.of_districts(epoch, self.homes(epoch, arrays), tables)
 
+    def for_part(self, epoch: int, arrays: Ints) -> Calibration:
+        """Do as `around`, but perhaps for only these arrays and the lowest-numbered of each region."""
+        versions, stitch = self.versions(epoch, self.homes(epoch, arrays)), self.site_epoch(epoch).stitch
+        return self._composer.compose(self.plan_of(epoch), stitch, versions, needed=arrays)
+
     def homes(self, epoch: int, arrays: Ints | None) -> list[int] | None:
         """Return the districts that are home to some arrays in a stored epoch. None stands for all."""
         if arrays is None or not self.cut(epoch):

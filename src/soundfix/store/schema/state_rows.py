@@ -11,6 +11,8 @@ from collections.abc import Collection, Sequence
 import msgspec
 from msgspec.structs import asdict
 
+from soundfix.feed.history import Head
+from soundfix.model.location import RegionState
 from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
 from soundfix.store.schema.state import State
 
@@ -31,6 +33,23 @@ class _Brief(msgspec.Struct):
     checkpoint_rows: list[tuple[int, bytes]] = []
 
 
+class _OfHead(msgspec.Struct):
+    """What `State.head` needs of the first row."""
+
+    gaps: list[tuple[int, int]] = []
+    cursor: int = 0
+    epoch: int = 0
+    published_s: float = 0.0
+    revision_floor: int = 0
+    next_report_id: int = 0
+    part_regions: dict[int, msgspec.Raw] = {}
+    checkpoints: dict[int, bytes] = {}
+    checkpoint_rows: list[tuple[int, bytes]] = []
+
+
+_decode_regions = msgspec.msgpack.Decoder(list[RegionState]).decode
+
+
 def read_state(blocks: Sequence[bytes]) -> State:
     """Return the state, given all the rows in order."""
     fields = asdict(unseal(blocks[0], _First)) if blocks else {}
@@ -41,6 +60,31 @@ def read_state(blocks: Sequence[bytes]) -> State:
         part: unseal(block, bytes) for part, block in zip(parts, blocks[1:], strict=True)
     }
     return State(**fields)
+
+
+class HeadReader:
+    """Gives `State.head` again and again. It unpacks only the regions and checkpoints that have changed."""
+
+    def __init__(self) -> None:
+        self._regions: dict[bytes, list[RegionState]] = {}
+        self._checkpoints: dict[bytes, bytes] = {}
+        """By the hash of each."""
+
+    def read(self, blocks: Sequence[bytes]) -> Head:
+        """Return it, given all the rows in order."""
+        first = unseal(blocks[0], _OfHead) if blocks else _OfHead()
+        if not first.checkpoint_rows or len(blocks) != 1 + len(first.checkpoint_rows):
+            return read_state(blocks).head()
+        packed = {part: bytes(each) for part, each in first.part_regions.items()}
+        self._regions = {each: self._regions.get(each) or _decode_regions(each) for each in packed.values()}
+        self._checkpoints = {
+            own: self._checkpoints.get(own) or unseal(block, bytes)
+            for (_, own), block in zip(first.checkpoint_rows, blocks[1:], strict=True)
+        }
+        fields = asdict(first)
+        fields["part_regions"] = {part: self._regions[each] for part, each in packed.items()}
+        fields["checkpoints"] |= {part: self._checkpoints[own] for part, own in fields.pop("checkpoint_rows")}
+        return State(**fields).head()
 
 
 def read_position(db: sqlite3.Connection) -> int:
