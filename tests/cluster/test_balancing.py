@@ -8,7 +8,7 @@ import pytest
 
 from soundfix.cli.status import _capacity, _state
 from soundfix.cluster import processors
-from soundfix.cluster.roles import placer
+from soundfix.cluster.roles import cores, placer
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving import usage
@@ -277,3 +277,15 @@ def test_a_large_site_with_no_map_loads_the_cores_of_its_first_cut_beforehand(mo
         for num_arrays, num_processes in ((30_000, 4), (0, 1)):
             role.num_unmapped = lambda count=num_arrays: count
             cluster.until(lambda count=num_processes: len(role._idle()) + len(role.cores) == count, 30)
+
+
+def test_only_the_leader_begins_a_core_of_a_whole_site_that_is_about_to_be_cut(monkeypatch, tmp_path):
+    monkeypatch.setattr(cores, "_SURELY_CUT_ARRAYS", -1)
+    monkeypatch.setattr(cores, "_FIRST_CUT_S", 10.0)
+    monkeypatch.setattr(CoreRole, "_keeps_spare", lambda _: True)
+    with new_cluster(monkeypatch, tmp_path, make_world("grove", duration_s=5), 0) as cluster:
+        cluster.start()
+        cluster.until(lambda: cluster.leader() and all(node.service.ready for node in cluster.nodes), 5)
+        cluster.run(2)
+        assert [node for node in cluster.nodes if node.cores] == [cluster.leader()]
+        cluster.until(lambda: all(node.cores for node in cluster.nodes), 15)

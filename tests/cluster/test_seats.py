@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.roles.messages import Calibrated, Decided
 from soundfix.cluster.serving import presence
@@ -84,7 +85,7 @@ def test_a_holder_that_is_starved_of_cpu_time_gives_way_and_refuses_no_reports(c
     slow.cores["part/1"]._host._hear = lambda: None
     cluster.until(lambda: radio.step() or holders(cluster) == HOLDERS | {"part/1": "n3"}, limit_s=2.5)
     assert slow.gauge("core_lag_reports") > 0 and slow.service._presence.core_lag() == 0
-    assert slow.cores[LEADER]._host._site.is_cold and not slow.cores["part/2"]._host._site.is_cold
+    assert not slow.service._core.ready(LEADER) and not slow.cores["part/2"]._host._site.is_cold
     cluster.until(lambda: slow.service._core.ready(LEADER), limit_s=40)
 
 
@@ -176,3 +177,31 @@ def test_a_site_of_several_parts_rests(cluster, no_more_epochs):
     records = [record for entry in cluster.records[num_entries:] for record in decode_entry(entry)]
     assert sum(isinstance(record, Beat) for record in records) <= 4 * len(cluster.nodes)
     assert terms(cluster) == before and all(node.gauge("resting") for node in cluster.nodes)
+
+
+def test_a_standby_that_is_leaving_takes_over_before_a_newcomer_that_has_no_core(cluster, monkeypatch):
+    may_begin, lost, newcomer = CoreRole._may_begin, cluster.nodes[2], cluster.nodes[4]
+    monkeypatch.setattr(CoreRole, "ready", lambda *_: False)
+    monkeypatch.setattr(CoreRole, "_may_begin", lambda role, seat: role._is_awaited(seat))
+    for node in cluster.nodes:
+        node.service._state.placing = node.service._state.placing | {"part/3": ["n3", "n5", "n1"]}
+    cluster.run(1)
+    monkeypatch.setattr(CoreRole, "_may_begin", may_begin)
+    assert not newcomer.cores
+    lost.paused = True
+    cluster.until(lambda: "part/3" in holders(cluster, but=[lost]), limit_s=1)
+    assert holders(cluster, but=[lost])["part/3"] == "n1"
+
+
+@pytest.mark.parametrize(("strained_s", "goes_cold"), [(3.0, False), (7.0, True)])
+def test_standbys_go_cold_only_once_a_holder_of_their_node_has_been_strained_for_seconds(
+    cluster, monkeypatch, strained_s, goes_cold
+):
+    cores = cluster.nodes[0].service._core.cores
+    holder, standby, lag_s = cores[LEADER], cores["part/3"], Core.lag_s.fget
+    monkeypatch.setattr(Core, "lag_s", property(lambda core: 1.5 if core is holder else lag_s(core)))
+    cluster.run(strained_s)
+    assert (standby.is_ready, standby.pulse.is_cold) == (False, goes_cold)
+    monkeypatch.setattr(Core, "lag_s", property(lag_s))
+    cluster.run(12)
+    assert (standby.is_ready, standby.pulse.is_cold) == (not goes_cold, goes_cold)

@@ -65,10 +65,13 @@ _ON_TIME_S, _CATCHING_UP_S = 3.0, 30.0
 # A core is ready while it is less than this far behind the log, which is more than a standby's reports wait.
 _READY_LAG_S = 0.5
 # While a holder is this far behind on less than this share of a processor, and for so long afterwards, its
-# node's standbys are cold. So among machines that are all full none is ready, and no part moves.
+# node's standbys are not ready. So among machines that are all full, no part moves.
 _STRAINED_S = 1.0
 _STRAINED_SHARE = 0.8
-_SHED_S = 30.0
+_UNREADY_S = 10.0
+# They go cold, for the second of these times, only once that has lasted for the first. Most holders are
+# strained for a moment when a machine is lost, which is just when the standbys are needed.
+_SHED_AFTER_S, _SHED_S = 5.0, 30.0
 # A holder that is this far behind gives way to a standby that is ready, and is not ready itself for a while.
 # It does so only if it gets less than this share of a processor. Otherwise the next holder would be as late.
 _LATE_S = 2.0
@@ -101,6 +104,8 @@ class Surroundings:
     tail: Tail
     strained_s: float = -math.inf
     """When a core that leads was last behind for want of a whole processor."""
+    shed_s: float = -math.inf
+    """When one last had been for seconds."""
     holds_old_debts: Callable[[], bool] = bool
 
     def is_unheld(self, seat: SeatName) -> bool:
@@ -146,7 +151,7 @@ class Core:
         """When it was sent the first status since it last spoke, other than at rest."""
         self._slowest_s = 0.0
         """The longest that it has lately taken to speak after that."""
-        self._led_s = math.inf
+        self._led_s = self._strained_since_s = math.inf
         self._unread: deque[_Sent] = deque()
         self._cpu_share = 1.0
         """The share of a processor that it has had while it was behind, lately."""
@@ -225,7 +230,9 @@ class Core:
     def is_ready(self) -> bool:
         """Whether it could lead with no stall."""
         is_prompt = self._replica.rest.is_resting or self.lag_s < _READY_LAG_S
-        return self.pulse.is_ready and is_prompt and time.monotonic() - self._yielded_s > _YIELD_S
+        is_spared = not self.reads_all and time.monotonic() - self._node.strained_s < _UNREADY_S
+        has_yielded = time.monotonic() - self._yielded_s <= _YIELD_S
+        return self.pulse.is_ready and is_prompt and not (is_spared or has_yielded)
 
     def close(self) -> None:
         """Say that the process is ending."""
@@ -358,6 +365,11 @@ class Core:
         self._cpu_share = mean if self.lag_s > _READY_LAG_S else 1.0
         if self._term is not None and self.lag_s > _STRAINED_S and self._cpu_share < _STRAINED_SHARE:
             self._node.strained_s = self._pulsed_s
+            self._strained_since_s = min(self._strained_since_s, self._pulsed_s)
+            if self._pulsed_s - self._strained_since_s >= _SHED_AFTER_S:
+                self._node.shed_s = self._pulsed_s
+        elif self.lag_s <= _STRAINED_S:
+            self._strained_since_s = math.inf
 
     def _ready_standbys(self) -> list[Beat]:
         return [beat for beat in self._node.presence.peers.beats(time.monotonic()) if self.seat in beat.ready]
@@ -424,7 +436,7 @@ class Core:
             stored.stored_epoch,
             is_spare,
             self._replica.rest.is_resting,
-            sheds=not self.reads_all and time.monotonic() - self._node.strained_s < _SHED_S,
+            sheds=not self.reads_all and time.monotonic() - self._node.shed_s < _SHED_S,
             holds_old_debts=self._node.holds_old_debts(),
             clock_ahead_s=presence.peers.ahead_s,
         )

@@ -49,6 +49,8 @@ _QUIET_TICK_S = 0.1
 # Longer than a standby's reports are held back, so that it does not take them for silence.
 _STANDBY_TICK_S = 0.3
 _PULSE_S = 0.1
+# Messages of this age show a queue. Its next ones come within the second time, and are read for the third.
+_STALE_S, _REFILL_S, _LONGEST_READ_S = 2.0, 0.02, 0.25
 _COLLECT_AFTER_S = 90.0  # A part's term mostly ends when the machines have no second to spare.
 _HUGE_PAGES_S = 20.0  # A core's memory grows for its first minute, and little after that.
 _NEVER = 2**31 - 1
@@ -81,7 +83,7 @@ class CoreHost:
         self._term: int | None = None
         self._unheard, self._site_heard_s = bytearray(), -math.inf
         self._heard_s = self._pulsed_s = -_QUIET_S
-        self.has_failed = False
+        self.has_failed, self._num_renumberings = False, 0
         self._is_awaited, self._is_ready = begin.is_awaited, False
         self._take(begin.exclude)
 
@@ -116,6 +118,16 @@ class CoreHost:
         """Return whether the next step is only that of a standby which has yet to catch up."""
         is_called = any(isinstance(each, Lead | Suspected) for each in messages)
         return not (self.leading or is_called or self._is_awaited or self._is_ready or self.reads_all)
+
+    def are_stale(self, messages: Sequence[Message]) -> bool:
+        """Return whether some messages bring reports, and only ones that were received seconds ago."""
+        heard_s = max((each.heard_s for each in messages if isinstance(each, Heard)), default=-math.inf)
+        return -math.inf < heard_s < self._now_s() - _STALE_S
+
+    def take_renumbering(self) -> bool:
+        """Return whether it has begun again with far fewer arrays, since the last call."""
+        count, self._num_renumberings = self._num_renumberings, self._site.num_renumberings
+        return count != self._num_renumberings
 
     def step(self, messages: Sequence[Message]) -> list[Message]:
         """Take the messages that have come, if any, and return what to say."""
@@ -242,7 +254,21 @@ def _run(
         if host.is_steadily_busy and time.monotonic() >= paged_s + _HUGE_PAGES_S:
             paged_s = time.monotonic()
             threading.Thread(target=use_huge_pages, daemon=True).start()
-        messages = parent.receive(host.wait_s)
+        if host.take_renumbering():
+            gc.collect()  # The term that has ended holds the tables of all its former ground.
+        messages = _receive(parent, host)
+    return messages
+
+
+def _receive(parent: Parent, host: CoreHost) -> list[Message]:
+    """Return the next messages. A core that is far behind takes all that wait, as it may have to skip them.
+
+    The socket holds only a few steps' reports, and the rest wait in the node, with any plan or term's end.
+    """
+    messages, until_s = parent.receive(host.wait_s), time.monotonic() + _LONGEST_READ_S
+    more = messages
+    while host.are_stale(more) and time.monotonic() < until_s:
+        messages += (more := parent.receive(_REFILL_S))
     return messages
 
 

@@ -21,6 +21,7 @@ from soundfix.store.ledger.fix_sets import TIES
 from soundfix.store.ledger.machine import Outcome
 from soundfix.store.schema.records import (
     LEADER,
+    PARTS_PLAN_KEY,
     Beat,
     Feed,
     PartsPlan,
@@ -39,6 +40,8 @@ _ENDING_S = 0.25  # If a term's duties take longer than this to end, another nod
 # After so many recent crashes the process itself may be spoilt, so a standby that fails gets a new one.
 _CRASHES_TO_REPLACE = 3
 _ARRAYS_A_FIRST_PART, _MOST_FORESEEN = 5000, 5
+# No part has so many arrays. A site that does is cut within this long of its start, by so many plans.
+_SURELY_CUT_ARRAYS, _FIRST_CUT_S, _PLANS_A_CUT = 40_000, 60.0, 2
 
 _logger = logging.getLogger(__name__)
 
@@ -76,6 +79,7 @@ class CoreRole:
         """When each core was last wanted."""
         self._ended_s: dict[SeatName, float] = {}
         """When a core stopped leading, for as long as the other duties of its term have not ended."""
+        self._began_s = time.monotonic()
         self._worked_s = time.monotonic()
         """When all those that were wanted last ran."""
         self._stored_epoch, self._exclude = self._state.stored_epoch, node.exclusions()
@@ -177,7 +181,19 @@ class CoreRole:
         state, name = self._state, self._presence.name
         held = [seat for seat in self._presence.holds if seat_kind(seat) == LEADER and seat in state.seats]
         listed = sorted(state.seats_of(name, LEADER), key=lambda seat: state.placing[seat].index(name))
-        return list(dict.fromkeys([*held, *listed, *([] if state.placing.get(LEADER) else [LEADER])]))
+        listed += [] if state.placing.get(LEADER) else [LEADER]
+        return list(dict.fromkeys([*held, *(seat for seat in listed if not self._is_about_to_be_cut(seat))]))
+
+    def _is_about_to_be_cut(self, seat: SeatName) -> bool:
+        """Return whether a part is still all of a large site, as when that starts from a map alone.
+
+        Its core takes seconds and gigabytes to begin, and would hold up the plan that replaces it.
+        """
+        ledger, is_early = self._node.replica.ledger, time.monotonic() < self._began_s + _FIRST_CUT_S
+        is_uncut = seat == LEADER and ledger.setting(PARTS_PLAN_KEY).version < _PLANS_A_CUT
+        return (
+            is_early and is_uncut and len(ledger.roster.arrays) > _SURELY_CUT_ARRAYS and self._keeps_spare()
+        )
 
     def _keeps_spare(self) -> bool:
         is_large = len(self._node.replica.ledger.roster.arrays) > LARGE_ARRAYS

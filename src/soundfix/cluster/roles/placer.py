@@ -38,6 +38,7 @@ from soundfix.store.schema.state import NOBODY
 _LOOK_EVERY_S = 0.25
 _MOVE_EVERY_S = 10.0  # The measured times have mostly followed the last moves by then.
 _FULL_MOVE_EVERY_S = 90.0  # On full machines each move makes sounds late, and the measured times are noisy.
+_AFTER_LOSS_S = 20.0  # A lost node's work takes so long to settle on the others, and misleads their measures.
 _HEARD_WITHIN_S = 1.0  # A term may begin just after a stall, before the other nodes have beaten again.
 _ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a core restarts, keeps its seats.
 # A node whose core is not ready for a part in this long gives way to another, and is passed over for as long.
@@ -89,6 +90,8 @@ class Placer:
         }
         while True:
             now_s, nodes = time.monotonic(), state.placing
+            if self._has_lost_node():
+                moved_s = now_s + _AFTER_LOSS_S - _MOVE_EVERY_S
             if state.seats.keys() == {LEADER, CALIBRATOR}:
                 nodes = {}
             elif (may_move := self._may_move(now_s - moved_s)) | ((standing := self._standing()) != seen):
@@ -101,6 +104,11 @@ class Placer:
             if nodes != state.placing:
                 await tenure.commit(Placing(tenure.term, tenure.sequence, nodes))
             await self._replica.rest.sleep(_LOOK_EVERY_S, _MOVE_EVERY_S)
+
+    def _has_lost_node(self) -> bool:
+        """Return whether the placing still lists a node that has fallen silent."""
+        alive = {beat.node for beat in self._presence.peers.beats(time.monotonic())}
+        return not all(alive.issuperset(nodes) for nodes in self._state.placing.values())
 
     def _may_move(self, since_s: float) -> bool:
         if since_s <= _MOVE_EVERY_S:

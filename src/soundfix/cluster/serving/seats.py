@@ -435,6 +435,10 @@ class Seats:
             wait_s = max(deference_s, _UNREADY_WAIT_S * is_outdone)
             return wait_s and wait_s + self._presence.round_trip_s
 
+        if kind == LEADER and len(listed) > 2 and former:
+            # The last is the one that is leaving. It has a core, which the newcomer may not have begun.
+            listed = [former, *(node for node in reversed(listed) if node != former)]
+
         def rank(node: str, is_ready: bool) -> tuple[bool, int, bytes]:
             # The hash spreads the seats that no node is meant for.
             place = listed.index(node) if node in listed else len(listed)
