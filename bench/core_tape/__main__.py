@@ -138,9 +138,9 @@ def play(path, folder, duration_s, around_step):
     totals, pauses_s, read_rows = Counter(), [], ground.rows_between
     others, paged_s = np.zeros(OTHERS_BYTES, np.uint8), -np.inf
 
-    def rows_stored(archive, since_s, until_s):
+    def rows_stored(archive, since_s, until_s, stop):
         is_ahead = since_s > stored.published_s
-        rows = read_rows(archive, since_s + 1e6 * is_ahead, until_s + 1e6 * is_ahead)
+        rows = read_rows(archive, since_s + 1e6 * is_ahead, until_s + 1e6 * is_ahead, stop)
         return rows.compress(rows["cursor"] <= stored.cursor)
 
     def collecting(phase, _):

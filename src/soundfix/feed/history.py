@@ -203,6 +203,12 @@ class History(Protocol):
         It may leave out those that do not concern `arrays`, which is as in `Following`, or else the reader.
         """
 
+    def lasting_between(self, since_s: float, until_s: float, cursor: int, arrays: Mask) -> list[Revision]:
+        """Do the same, but it may leave out every event that has a position, and is no saw's and no run's."""
+
+    def read_back(self, since_s: float) -> bool:
+        """Return whether the reader's own lines since this time are cheap to read. If not, prepare a few."""
+
     def page_before(self, cursor: int) -> Page:
         """Return the stretch of the feed that ends just before a cursor."""
 

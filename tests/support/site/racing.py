@@ -116,13 +116,20 @@ class NodeHistory(MemoryHistory):
     def __init__(self, run):
         self.shown = run.script.reports.copy()
         super().__init__(self.shown)
-        self.run, self.inbox, self.archived = run, Inbox(), GroundLines(run.store.archive)
+        self.run, self.inbox = run, Inbox()
+        self.archived = GroundLines(run.store.archive, self.inbox.own)
 
     def head(self):
         return msgspec.structs.replace(self.run.stored.head(), next_report_id=self._next_report_id)
 
     def events_between(self, since_s, until_s, cursor=LAST_CURSOR, arrays=None):
         return self.archived.events_between(since_s, until_s, cursor, arrays)
+
+    def lasting_between(self, since_s, until_s, cursor, arrays):
+        return self.archived.events_between(since_s, until_s, cursor, arrays, lasting=True)
+
+    def read_back(self, since_s):
+        return self.archived.read_back(since_s)
 
     def page_before(self, cursor, arrays=None):
         return self.archived.page_before(cursor, arrays)

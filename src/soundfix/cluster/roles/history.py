@@ -40,6 +40,7 @@ from soundfix.store.feed.following import Inbox
 from soundfix.store.feed.ground import GroundLines
 from soundfix.store.ledger.tail import SharedReports
 from soundfix.store.schema.blocks import ArchiveDamaged, join
+from soundfix.store.schema.state_rows import HeadReader
 from soundfix.store.segments.reader import KeptTables
 
 _NICENESS = 10  # after live reports, and before calibration
@@ -72,14 +73,15 @@ class ArchiveHistory:
     def __init__(self, path: Path, archive: Archive, first_id: int, masked_id: int, tail: str = "") -> None:
         self.reports = SharedReports(archive, first_id, tail)
         self._path, self._archive = path, archive
-        self.inbox, self._lines = Inbox(), GroundLines(archive)
+        self.inbox = Inbox()
+        self._lines = GroundLines(archive, self.inbox.own)
         self._masked_id = masked_id
         self._epochs: LRUCache[int, Calibration] = LRUCache(_CACHED_EPOCHS)
         self.withdrawals: Sequence[Withdrawn] = ()
         """Their reports read as heartbeats without a time, which nothing is located from."""
         self._head: tuple[object, Head] = None, Head()
         """With SQLite's count of the archive's changes when it was read."""
-        self._run = uuid4()
+        self._heads, self._run = HeadReader(), uuid4()
         self._arrays: Ints | None = None
         self._mask: Mask | None = None
         self._whole: ArchiveHistory | None = None
@@ -88,7 +90,8 @@ class ArchiveHistory:
     def head(self) -> Head:
         if (version := self._archive.select("PRAGMA data_version")) != self._head[0]:
             with self._archive.snapshot():
-                head, horizon = self._archive.state().head(), self._archive.horizon()
+                head = self._heads.read([block for (block,) in self._archive.essential("state")])
+                horizon = self._archive.horizon()
             kept = {"kept_from_s": horizon.time_s or -math.inf, "first_report_id": horizon.report_id}
             self._head = version, msgspec.structs.replace(head, **kept)
         return msgspec.structs.replace(self._head[1], next_report_id=self.reports.next_id)
@@ -144,6 +147,12 @@ class ArchiveHistory:
         self, since_s: float, until_s: float, cursor: int = LAST_CURSOR, arrays: Mask | None = None
     ) -> list[Revision]:
         return self._lines.events_between(since_s, until_s, cursor, self._mask if arrays is None else arrays)
+
+    def lasting_between(self, since_s: float, until_s: float, cursor: int, arrays: Mask) -> list[Revision]:
+        return self._lines.events_between(since_s, until_s, cursor, arrays, lasting=True)
+
+    def read_back(self, since_s: float) -> bool:
+        return self._lines.read_back(since_s)
 
     def page_before(self, cursor: int) -> Page:
         return self._lines.page_before(cursor, self._mask)

@@ -126,9 +126,12 @@ class Announcer:
 
     def resting_saw(self, time_s: float, free: Table) -> str | None:
         """Return the incident of a saw that most of these reports' arrays lately heard from the same side."""
-        for event in self._published.between(time_s - LONGEST_GAP_S, time_s):
-            if event.location.kind == SAW:
-                alike = point_alike(free, self._feed_writer.labels.reports(event.report_ids))
+        labels = self._feed_writer.labels
+        hearers = labels.ground.in_site(free["array"]).tolist()
+        for event in self._published.lasting_between(time_s - LONGEST_GAP_S, time_s):
+            # A busy part has thousands, and reading the reports of each takes a millisecond.
+            if event.location.kind == SAW and _may_list_most(event, hearers):
+                alike = point_alike(free, labels.reports(event.report_ids))
                 if alike.mean() > 1 / 2:
                     return event.location.incident
         return None
@@ -140,7 +143,7 @@ class Announcer:
 
     def _incident_of(self, sound: Unlocated) -> str | None:
         """Return that of a like line of the last half minute, whose area holds the middle of this one's."""
-        for event in self._published.between(sound.time_s - _SAME_INCIDENT_S, sound.time_s):
+        for event in self._published.lasting_between(sound.time_s - _SAME_INCIDENT_S, sound.time_s):
             line = event.location
             if is_unplaced(event) and line.kind == sound.kind and _are_close(line.region_bbox, sound.area):
                 return line.incident
@@ -150,6 +153,11 @@ class Announcer:
 def is_unplaced(event: Revision) -> bool:
     """Return whether an event's newest line is one of these."""
     return event.location.status == "delayed" and event.location.region == UNPLACED
+
+
+def _may_list_most(event: Revision, arrays: list[int]) -> bool:
+    """Return whether an event may list over half of some arrays, which are given by the site's numbers."""
+    return not event.labels or 2 * sum(map(event.arrays.__contains__, arrays)) > len(arrays)
 
 
 def _anchored_ids(reports: Table, time_s: float, epoch: Epoch) -> list[int]:

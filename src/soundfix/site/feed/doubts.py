@@ -175,7 +175,7 @@ class Doubts:
     def _points_to_saw(self, new: Revision) -> bool:
         """Detectors call some of a saw's reports shots, and those whose directions stray pass for one."""
         time_s = new.location.time or 0.0
-        recent, arrays = self._published.between(time_s - _SAW_S, time_s + _SAW_LEAD_S), new.arrays
+        recent, arrays = self._published.lasting_between(time_s - _SAW_S, time_s + _SAW_LEAD_S), new.arrays
         saws = (each for each in recent if each.location.kind == SAW and not arrays.isdisjoint(each.arrays))
         theirs = self._labels.reports([each for saw in saws for each in saw.report_ids])
         own = self._labels.reports(new.report_ids)

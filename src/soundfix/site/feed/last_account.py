@@ -96,7 +96,7 @@ class LastAccount:
 
         Among many sounds, it must be the only engine, and the map must show that it is one.
         """
-        events = self._published.between(time_s - _SAW_LINES_S, time_s + 2 * SAW_GAP_S)
+        events = self._published.lasting_between(time_s - _SAW_LINES_S, time_s + 2 * SAW_GAP_S)
         engines = [each for each in events if each.location.kind == SAW or each.location.sort]
         engines = self._heard_near(engines, burst, places)
         if len(engines) > _MOST_ENGINES:

@@ -22,8 +22,9 @@ from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
 from soundfix.site.feed.first_lines import FirstLines
 from soundfix.site.feed.followed import Followed
-from soundfix.site.feed.grouping import Incidents
+from soundfix.site.feed.grouping import LONGEST_GAP_S, Incidents
 from soundfix.site.feed.past_incidents import INCIDENT_AGES, PastIncidents
+from soundfix.site.feed.places import SAW
 
 # Live reports wait while a bucket is loaded or dropped. At the largest part's peak this is 400 events.
 _BUCKET_S = 0.5
@@ -40,6 +41,9 @@ _DROPS_AN_AGE = 2500  # The cache shrinks by about so many events at most, which
 _SIFTED_LINES_A_STEP = 2000
 # A busy past is as dear to read once the site has fallen silent. So each `age` keeps this share of the pace.
 _KEPT_PACE = 0.998
+_LONGEST_REACH_S = (
+    LONGEST_GAP_S + 20.0
+)  # A burst is judged within seconds, by the lines of a saw's longest rest.
 _NEW_GROUND_SHARE = 0.02  # Fewer new arrays only fringe the margin, whose incidents are known.
 _LONGEST_STEP_S = 1e6  # This stands for no limit.
 
@@ -129,6 +133,29 @@ class Published:
             each for number in numbers for each in self._buckets[number].events.values() if each.report_ids
         ]
 
+    def lasting_between(self, since_s: float, until_s: float) -> list[Revision]:
+        """Return at least those of the same events that are a saw's or a run's, or have no position.
+
+        They are sought over minutes, in which a part of a large site has too many others to load at once.
+        """
+        if self.step_s >= until_s - since_s:
+            return self.between(since_s, until_s)
+        numbers = range(math.floor(since_s / _BUCKET_S) - 1, math.floor(until_s / _BUCKET_S) + 2)
+        buckets = {number: bucket for number in numbers if (bucket := self._buckets.get(number))}
+        found = {event: line for bucket in buckets.values() for event, line in bucket.events.items()}
+        known = {number for number, bucket in buckets.items() if bucket.is_loaded} - self._partial
+        if lacking := [number for number in numbers if number not in known]:
+            span_s = lacking[0] * _BUCKET_S, (lacking[-1] + 1) * _BUCKET_S
+            stored = self._history.lasting_between(*span_s, self.cursor, self.followed.mask)
+            for line in self.followed.narrowed(stored):
+                if not ((old := self.events.get(line.location.event)) and _supersedes(old, line)):
+                    found[line.location.event] = line
+        return sorted(filter(_is_lasting, found.values()), key=_number_of_bucket)
+
+    def read_back(self, now_s: float) -> bool:
+        """Return whether all that a new sound may lead to is cheap to read. If not, read a little."""
+        return self.followed.arrays is None or self._history.read_back(now_s - _LONGEST_REACH_S)
+
     def is_newest(self, line: Revision) -> bool:
         """Return whether a line is that of a live event as it stands. Its time must have been recalled."""
         event = self.events.get(line.location.event)
@@ -166,6 +193,8 @@ class Published:
         for change in news.changes:
             self._follow_anew(change)
             lines += self._take(change.lines, ended)
+        if news.changes and self.followed.arrays is not None and self.step_s == _LONGEST_STEP_S:
+            self._set_pace(self._recent_pace())
         self._newest_s = max(self._newest_s, lines[-1].location.published if lines else -math.inf)
         return Taken(lines, news.verdict, ended)
 
@@ -186,15 +215,24 @@ class Published:
                 del self._buckets[number]
                 self._partial.discard(number)
         self._num_kept = len(self.events)
-        num_sifted = 0 if self.followed.arrays is None else self.cursor - self._aged_cursor
-        pace = max(num_sifted, _KEPT_PACE * _SIFTED_LINES_A_STEP / self.step_s)
-        self.step_s, self._aged_cursor = min(_SIFTED_LINES_A_STEP / pace, _LONGEST_STEP_S), self.cursor
+        self._set_pace(0 if self.followed.arrays is None else self.cursor - self._aged_cursor)
+        self._aged_cursor = self.cursor
         if self.step_s < _REACH_BUCKETS * _BUCKET_S:
             # A quiet part of a busy site would otherwise have all this to read at its next sound.
             self.recall(now_s, thoroughly=False)
         self._past_incidents.age(max(now_s, self._newest_s))
         if self._age % INCIDENT_AGES == 0:
             self.incidents.sweep()
+
+    def _set_pace(self, lines_hz: float) -> None:
+        pace = max(lines_hz, _KEPT_PACE * _SIFTED_LINES_A_STEP / self.step_s)
+        self.step_s = min(_SIFTED_LINES_A_STEP / pace, _LONGEST_STEP_S)
+
+    def _recent_pace(self) -> float:
+        """Return the whole feed's lines a second as it ends. A new core has not seen them come."""
+        head = self._history.head()
+        page = self._history.page_before(head.cursor + 1)
+        return (head.cursor - page.cursor) / max(head.published_s - page.published_s, _BUCKET_S)
 
     def _settle(self, verdict: Verdict) -> list[Revision]:
         """Undo the draft's void lines, and give the others their final numbers. Return those."""
@@ -232,10 +270,7 @@ class Published:
         for line in lines:
             at = line.location
             if old := self.events.get(at.event):
-                if (int(at.cursor), bool(line.report_ids)) <= (
-                    int(old.location.cursor),
-                    bool(old.report_ids),
-                ):
+                if _supersedes(old, line):
                     continue
                 if at.status == "retracted" and not at.merged_into and old.report_ids:
                     ended.append(old)
@@ -335,6 +370,21 @@ class Published:
         for report_id in revision.report_ids:
             if owners.get(report_id) == event:
                 del owners[report_id]
+
+
+def _supersedes(known: Revision, line: Revision) -> bool:
+    """Return whether a line of the same event has nothing to add. The known one may have been narrowed."""
+    own, other = int(known.location.cursor), int(line.location.cursor)
+    return own > other or (own == other and bool(known.report_ids or not line.report_ids))
+
+
+def _is_lasting(line: Revision) -> bool:
+    at = line.location
+    return bool(line.report_ids and (at.sort or at.kind == SAW or at.x is None))
+
+
+def _number_of_bucket(line: Revision) -> int:
+    return math.floor((line.location.time or 0.0) / _BUCKET_S)
 
 
 def _renumber(line: Location, cursor: int, seen: int, cursors: list[int]) -> None:

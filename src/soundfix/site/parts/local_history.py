@@ -71,6 +71,12 @@ class LocalHistory:
     ) -> list[Revision]:
         return self._near.events_between(since_s, until_s, cursor, arrays)
 
+    def lasting_between(self, since_s: float, until_s: float, cursor: int, arrays: Mask) -> list[Revision]:
+        return self._near.lasting_between(since_s, until_s, cursor, arrays)
+
+    def read_back(self, since_s: float) -> bool:
+        return self._near.read_back(since_s)
+
     def page_before(self, cursor: int) -> Page:
         return self._near.page_before(cursor)
 

@@ -184,6 +184,12 @@ class MemoryHistory:
         )
         return [found for found in revisions if since_s <= (found.location.time or 0.0) < until_s]
 
+    def lasting_between(self, since_s: float, until_s: float, cursor: int, arrays: Mask) -> list[Revision]:
+        return self.events_between(since_s, until_s, cursor, arrays)
+
+    def read_back(self, since_s: float) -> bool:
+        return True
+
     def page_before(self, cursor: int, arrays: Mask | None = None) -> Page:
         stop = min(cursor, self._head.cursor + 1)
         if not (cursors := range(max(stop - _LINES_AT_ONCE, 1), stop)):

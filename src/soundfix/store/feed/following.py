@@ -16,6 +16,7 @@ from soundfix.feed.packed.layout import HEAD
 from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.arrays import Mask
 from soundfix.store.feed.ledger import FeedLedger
+from soundfix.store.feed.own_lines import OwnLines
 from soundfix.store.queries.events import as_revisions
 from soundfix.store.schema.state import State
 
@@ -103,11 +104,15 @@ class Inbox:
         self._last: _Message | None = None
         self._change = _Change(None, 0, 0)
         """The last before the messages that it has kept."""
+        self.own = OwnLines()
 
     def add(self, data: bytes) -> None:
         """Take the follower's next message."""
-        self._last = _decode(data)
-        self._unread.append(self._last)
+        self._last = message = _decode(data)
+        self._unread.append(message)
+        if message.change:
+            self.own.follow(message.change.unpacked().arrays, message.archived)
+        self.own.add(message.lines(), message.cursor, message.archived)
 
     def news(self, after: int | None, sent: list[Batch]) -> News | None:
         """Implements `History.news`, for one reader at a time."""

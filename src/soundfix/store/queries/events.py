@@ -71,15 +71,19 @@ def revisions_between(archive: Archive, since_s: float, until_s: float, cursor: 
         return as_revisions(archive.lines(np.sort(rows["cursor"])))
 
 
-def rows_between(archive: Archive, since_s: float, until_s: float) -> Table:
-    """Return the `LINE` rows of a span of sound time. The caller holds a snapshot."""
+def rows_between(archive: Archive, since_s: float, until_s: float, stop: int = END) -> Table:
+    """Return the `LINE` rows of a span of sound time, before a cursor. The caller holds a snapshot."""
     since_us, until_us = to_microseconds(since_s), to_microseconds(until_s)
-    blocks = read_index(archive.blocks, lambda each: each.meeting(Column.TIME_US, [since_us], [until_us]))
+    blocks = read_index(
+        archive.blocks,
+        lambda each: each.meeting(Column.TIME_US, [since_us], [until_us]) & each.between(0, stop),
+    )
     if frozen := archive.frozen():
         old = frozen.rows_by_time(since_us, until_us - 1, False, lambda rows: rows)
         blocks = chain((rows for _, rows in old), blocks)
     inside = (rows.compress((since_us <= rows["time_us"]) & (rows["time_us"] < until_us)) for rows in blocks)
-    return join(list(inside), LINE)
+    rows = join(list(inside), LINE)
+    return rows if stop == END else rows.compress(rows["cursor"] < stop)
 
 
 def restate(archive: Archive, line: Line) -> Line:
