@@ -17,6 +17,7 @@ from soundfix.store.feed import races, recent, routing, stamping
 from soundfix.store.ledger.machine import Ledger
 from soundfix.store.reports import index, last_heard, packing, permits, plain, repeats, usual
 from soundfix.store.schema import copies
+from soundfix.store.segments import planes
 
 KERNELS = (
     *(packing._pack, packing.unpack_into, permits.find_unproven, last_heard.note_rows),
@@ -25,6 +26,7 @@ KERNELS = (
     *(recent._keep, recent._follow_links, recent._lines_of, outlines._read, concerns.concern_bits),
     *(plain._read, name_table._index, name_table._hash_lines, rendering.render, loads.count_reports),
     *(routing._pick_reports, routing._mark, routing._pick_lines),
+    *(planes._split, planes.tile_order, planes._find_outermost),
     *(races._add, races._judge, stamping._stamp),  # A new ledger runs these, and those just above.
 )
 
@@ -44,6 +46,7 @@ def warm_up(ledger: Ledger) -> None:
     plain.PlainReader(ledger.roster, ledger.array_names, applier.heard).read([], [])
     name_table.hash_names([])
     routing.warm_up()
+    planes.warm_up()
     loads.count_reports(np.zeros(0), rows)
     flood_gate.FloodGate(ledger.roster.arrays).charge(rows, 0, False, 0.0, 0.0)
 

@@ -40,6 +40,7 @@ from soundfix.store.segments.frozen import has_frozen_tables
 from soundfix.store.segments.ground import Cells
 from soundfix.store.segments.lines import add_lines, index_rows
 from soundfix.store.segments.parity import set_keeps_parity
+from soundfix.store.segments.planes import pack_quickly
 from soundfix.store.segments.reports import add_reports
 from soundfix.store.segments.sealing import Sealed, list_sealed, write_next
 from soundfix.store.segments.versions import add_link
@@ -223,7 +224,7 @@ class ArchiveWriter:
             self._add_copies(merged(changes.copies))
         if changes.marks is not None:
             execute("DELETE FROM marks")
-            execute("INSERT INTO marks VALUES (?, ?)", [changes.marks[0], pack_table(changes.marks[1])])
+            execute("INSERT INTO marks VALUES (?, ?)", [changes.marks[0], pack_quickly(changes.marks[1])])
         if changes.hint_blocks_kept is not None:
             newest = "SELECT rowid FROM hints ORDER BY rowid DESC LIMIT ?"
             execute(f"DELETE FROM hints WHERE rowid NOT IN ({newest})", [changes.hint_blocks_kept])

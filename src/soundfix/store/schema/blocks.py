@@ -45,7 +45,7 @@ class _Compressors(threading.local):
         self.usual = zstandard.ZstdCompressor(_LEVEL, write_checksum=True)
         # A plane of measurements repeats nothing but long runs. Seeking short matches costs time and space.
         runs_only = zstandard.ZstdCompressionParameters.from_level(
-            1, min_match=7, hash_log=10, write_checksum=True
+            1, min_match=7, hash_log=6, write_checksum=True
         )
         self.of_planes = zstandard.ZstdCompressor(compression_params=runs_only)
 
@@ -76,17 +76,26 @@ def verify(block: bytes) -> None:
 
 def pack_table(table: Table, rising: Sequence[str] = (), base: Table | None = None) -> bytes:
     """Return a table as a block. With a `base` of the same fields, only differences from it cost space."""
-    types = [(name, table.dtype[name]) for name in table.dtype.names or ()]
-    layout = _Layout([(name, kind.base.str, kind.shape) for name, kind in types], list(rising))
-    packed = np.dtype(layout.fields)
+    packed = np.dtype(_fields_of(table.dtype))
     rows = join([table], packed) if table.dtype == packed else table.astype(packed)
     for name in rising:
         bits = rows[name].view(np.uint64)
         bits[1:] = np.diff(bits)
     _toggle(rows, base)
-    planes = np.ascontiguousarray(_bytes_of(rows).T)
-    header = msgspec.msgpack.encode(layout)
-    body = [plane.data for plane in planes] if len(rows) >= _MIN_PLANE_ROWS else [planes.tobytes()]
+    return pack_planes(table.dtype, rising, np.ascontiguousarray(_bytes_of(rows).T))
+
+
+@functools.lru_cache(_LAYOUTS_KEPT)
+def _fields_of(dtype: np.dtype[np.void]) -> list[tuple[str, str, tuple[int, ...]]]:
+    return [(name, dtype[name].base.str, dtype[name].shape) for name in dtype.names or ()]
+
+
+def pack_planes(dtype: np.dtype[np.void], rising: Sequence[str], planes: Table) -> bytes:
+    """Return the block of a table, given its byte planes with the `rising` columns as differences."""
+    header = msgspec.msgpack.encode(_Layout(_fields_of(dtype), list(rising)))
+    data, count = planes.reshape(-1).data, planes.shape[1]
+    is_long = count >= _MIN_PLANE_ROWS
+    body = [data[start : start + count] for start in range(0, len(data), count)] if is_long else [data]
     parts: list[bytes | memoryview] = [len(header).to_bytes(_LENGTH_BYTES, "little") + header, *body]
     return _compress(parts, _compressors.of_planes if rising and len(body) > 1 else _compressors.usual)
 

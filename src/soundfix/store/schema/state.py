@@ -145,7 +145,7 @@ class State(msgspec.Struct, dict=True):
 
     def __reduce__(self) -> tuple[object, ...]:
         """Pickle's own way would hold Python's lock for milliseconds on a large site."""
-        return _decode_state, (msgspec.msgpack.encode(self),)
+        return _decode_state, (msgspec.msgpack.encode(self), type(self))
 
     @cached_property
     def regions(self) -> list[RegionState]:
@@ -260,8 +260,17 @@ class State(msgspec.Struct, dict=True):
         )
 
 
-def _decode_state(data: bytes) -> State:
-    return msgspec.msgpack.decode(data, type=State)
+class _ToStore(State):
+    """A state that is only to be stored. The process that stores it leaves its largest fields encoded."""
+
+    districts: msgspec.Raw = msgspec.Raw()  # type: ignore[assignment]
+    part_regions: msgspec.Raw = msgspec.Raw()  # type: ignore[assignment]
+    seats: msgspec.Raw = msgspec.Raw()  # type: ignore[assignment]
+    placing: msgspec.Raw = msgspec.Raw()  # type: ignore[assignment]
+
+
+def _decode_state(data: bytes, kind: type[State]) -> State:
+    return msgspec.msgpack.decode(data, type=kind)
 
 
 class Setting(msgspec.Struct, frozen=True):
@@ -305,5 +314,7 @@ class Changes:
         """Return the changes for an archive that has written these checkpoints. They may take megabytes."""
         own = self.state.checkpoints
         same = frozenset(part for part, each in own.items() if each is stored.get(part))
-        state = msgspec.structs.replace(self.state, checkpoints=own | dict.fromkeys(same, b""))
+        state = _ToStore(
+            **msgspec.structs.asdict(self.state) | {"checkpoints": own | dict.fromkeys(same, b"")}
+        )
         return replace(self, state=state, same_checkpoints=same)

@@ -17,7 +17,7 @@ from soundfix.feed.packed.packing import JsonLine, keep_json
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.kinds import kind_key
 from soundfix.model.tables import recast
-from soundfix.store.schema.blocks import Columns, join, pack_table, seal, unpack_table, unseal
+from soundfix.store.schema.blocks import Columns, join, seal, unpack_table, unseal
 from soundfix.store.segments.directory import (
     DAY_S,
     Column,
@@ -30,6 +30,7 @@ from soundfix.store.segments.directory import (
     runs_of,
 )
 from soundfix.store.segments.ground import pieces_of
+from soundfix.store.segments.planes import pack_quickly
 from soundfix.store.segments.reader import BlockReader, Segment, Test
 from soundfix.store.segments.reports import MOST_BLOCK_RANGES, TIME_GRAIN_S
 from soundfix.store.segments.writer import BlockWriter, Chunking
@@ -187,7 +188,7 @@ def _index_data(rows: Table) -> bytes:
     rows = _toggle_ids(join([rows], LINE))
     for field in ("x", "y", "semi_major_m"):
         rows[field] = rows[field].round()
-    return pack_table(rows, rising=("cursor",))
+    return pack_quickly(rows, rising=("cursor",))
 
 
 def _time_ranges(rows: Table) -> Floats:

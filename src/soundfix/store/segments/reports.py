@@ -31,6 +31,7 @@ from soundfix.store.segments.directory import (
     runs_of,
 )
 from soundfix.store.segments.ground import Cells, cell_of
+from soundfix.store.segments.planes import outermost, pack_quickly, tile_order
 from soundfix.store.segments.reader import BlockReader, Segment, Test
 from soundfix.store.segments.writer import BlockWriter, Chunking
 
@@ -68,15 +69,21 @@ def lost_rows(ids: Ints, received_s: float | Floats) -> Table:
 
 def add_reports(writer: BlockWriter, reports: Table, cells: Cells | None = None) -> None:
     """Add reports with consecutive ids. With no `cells`, none are sorted by ground."""
-    segments = (reports["received_s"] / DAY_S).astype(np.int64) + reports["id"] // SEGMENT_REPORTS
-    for start, stop in runs_of(segments):
-        rows, segment = reports[start:stop], int(segments[start])
+    # A running site's receipts never fall, so the two ends mostly show that all are of one segment.
+    is_whole = cells is not None and len(reports) and not np.ptp(_segment_numbers(reports.take([0, -1])))
+    for start, stop in [(0, len(reports))] if is_whole else runs_of(_segment_numbers(reports)):
+        rows = reports[start:stop]
+        segment = int(_segment_numbers(rows[:1])[0])
         if cells is None or len(rows) < 2 * CHUNK_REPORTS:
             writer.extend(_CHUNKS, segment, int(rows["id"][0]), rows)
             continue
         own_cells = _cells_of_segment(writer, segment, int(rows["id"][0]), cells)
         for part in np.array_split(rows, math.ceil(len(rows) / _MOST_SORTED)):
             writer.add(Series.REPORTS, segment, list(_tiles(part, own_cells)))
+
+
+def _segment_numbers(reports: Table) -> Ints:
+    return np.asarray((reports["received_s"] / DAY_S).astype(np.int64) + reports["id"] // SEGMENT_REPORTS)
 
 
 def _cells_of_segment(writer: BlockWriter, segment: int, first_id: int, newest: Cells) -> Cells:
@@ -96,25 +103,29 @@ def _unpack_cells(block: bytes) -> Cells:
 
 
 def _tiles(reports: Table, cells: Cells) -> Iterator[NewBlock]:
-    first, own = int(reports["id"][0]), cell_of(cells, reports["array"])
-    for rows in np.array_split(np.argsort(own, kind="stable"), math.ceil(len(reports) / CHUNK_REPORTS)):
-        block = _pack(first, reports.take(np.sort(rows)))
-        ranges = {**block.ranges, Column.CELL: one_range(own[rows[0]], own[rows[-1]])}
+    first, order, start = int(reports["id"][0]), np.empty(len(reports), np.int64), 0
+    bounds = np.empty((math.ceil(len(reports) / CHUNK_REPORTS), 3), np.int64)
+    tile_order(cell_of(cells, reports["array"]), order, bounds)
+    for stop, lowest, highest in bounds.tolist():
+        block, start = _pack(first, reports.take(order[start:stop])), stop
+        ranges = {**block.ranges, Column.CELL: one_range(lowest, highest)}
         yield block._replace(role=Role.TILE, stop=first + len(reports), ranges=ranges)
 
 
 def _pack(first: int, rows: Table) -> NewBlock:
     received_s, times_s = rows["received_s"].copy(), rows["array_time_s"].copy()
     late = received_s > times_s + _LATE_S
-    late &= late.mean() >= _LEAST_LATE_SHARE
+    late &= np.count_nonzero(late) >= _LEAST_LATE_SHARE * len(rows)
     ranges = {Column.STORED_S: one_range(received_s[0], received_s[-1])}
     ranges[Column.ARRAY] = one_range(0, rows["array"].max())
     grain_s = max(TIME_GRAIN_S, received_s[-1] - received_s[0])
     # A lost report has no time.
     for column, chosen in ((Column.ARRAY_TIME_S, ~late & ~np.isnan(times_s)), (Column.LATE_TIME_S, late)):
-        ranges[column] = cover(own_s := times_s[chosen], own_s, grain_s, MOST_BLOCK_RANGES)
+        ranges[column] = cover(
+            own_s := outermost(times_s[chosen], grain_s), own_s, grain_s, MOST_BLOCK_RANGES
+        )
     data, digest = (
-        pack_table(rows, rising=("id", "received_s")),
+        pack_quickly(rows, rising=("id", "received_s")),
         digest_of(received_s, times_s, rows["sender"] < 0),
     )
     return NewBlock(Role.ROWS, first, first + len(rows), data, ranges, digest)
