@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from soundfix.compiler.words import WORD_BYTES, lowest_bit, word_at
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Ints
-from soundfix.model.jit import inlined
+from soundfix.model.jit import inlined, inlined_unchecked
 
 Bytes = NDArray[np.uint8]
 
@@ -107,10 +107,17 @@ def skip_column(data: Bytes, at: int, count: int) -> int:
 @kernel
 def put_bytes(data: Bytes, at: int, source: Bytes, start: int, stop: int) -> int:
     """Write source[start:stop]."""
-    for step in range(stop - start):
+    if start < stop and not (0 <= at <= len(data) - (stop - start) and start >= 0 and stop <= len(source)):
+        raise IndexError("index is out of bounds")
+    _copy(data, at, source, start, stop - start)
+    return at + stop - start
+
+
+@inlined_unchecked
+def _copy(data: Bytes, at: int, source: Bytes, start: int, count: int) -> None:
+    for step in range(count):
         # An unsigned index needs no check for counting from the end, so many bytes are copied at once.
         data[np.uint64(at + step)] = source[np.uint64(start + step)]
-    return at + stop - start
 
 
 @kernel
