@@ -314,7 +314,6 @@ class Changes:
         """Return the changes for an archive that has written these checkpoints. They may take megabytes."""
         own = self.state.checkpoints
         same = frozenset(part for part, each in own.items() if each is stored.get(part))
-        state = _ToStore(
-            **msgspec.structs.asdict(self.state) | {"checkpoints": own | dict.fromkeys(same, b"")}
-        )
+        state = _ToStore(**msgspec.structs.asdict(self.state))
+        state.checkpoints = own | dict.fromkeys(same, b"")
         return replace(self, state=state, same_checkpoints=same)

@@ -23,7 +23,7 @@ def pack_quickly(table: Table, rising: Sequence[str] = ()) -> bytes:
     """Do as `pack_table`, for rows of at least eight bytes."""
     words, num_planes = _words_of(table.dtype, tuple(rising))
     planes = np.empty((num_planes, len(table)), np.uint8)
-    rows = np.require(table, requirements="CW").view(np.uint8)
+    rows = np.require(table, requirements=("C", "W")).view(np.uint8)
     _split(rows, table.dtype.itemsize, words, planes)
     return pack_planes(table.dtype, rising, planes)
 
