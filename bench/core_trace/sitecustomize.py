@@ -59,8 +59,8 @@ class Trace:
             time.sleep(LOOK_S)
             if (step := self._step) and time.time() > step[1] + LOOK_S:
                 frame, names = sys._current_frames().get(step[0]), []
-                while frame:
-                    if "/soundfix/" in (path := frame.f_code.co_filename) and "core_process" not in path:
+                while frame and "core_process" not in (path := frame.f_code.co_filename):
+                    if "/soundfix/" in path:
                         names.append(f"{Path(path).stem}.{frame.f_code.co_name}")
                     frame = frame.f_back
                 self._stacks[" ".join(names[::-1][:12])] += 1
