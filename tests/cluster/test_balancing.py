@@ -267,18 +267,6 @@ def test_on_full_machines_a_slow_successor_keeps_its_seat_and_a_lost_one_does_no
         assert (cluster.now_s - paused_s > 2) == is_wary
 
 
-def test_a_large_site_with_no_map_loads_the_cores_of_its_first_cut_beforehand(monkeypatch, tmp_path):
-    with new_cluster(monkeypatch, tmp_path, make_world("grove", duration_s=5), 0) as cluster:
-        cluster.start()
-        cluster.until(cluster.leader)
-        role = cluster.nodes[0].service._core
-        assert role.num_unmapped() == 0
-        role._presence.nodes = [node.name for node in cluster.nodes]
-        for num_arrays, num_processes in ((30_000, 4), (0, 1)):
-            role.num_unmapped = lambda count=num_arrays: count
-            cluster.until(lambda count=num_processes: len(role._idle()) + len(role.cores) == count, 30)
-
-
 def test_only_the_leader_begins_a_core_of_a_whole_site_that_is_about_to_be_cut(monkeypatch, tmp_path):
     monkeypatch.setattr(cores, "_SURELY_CUT_ARRAYS", -1)
     monkeypatch.setattr(cores, "_FIRST_CUT_S", 10.0)

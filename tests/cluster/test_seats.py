@@ -96,6 +96,17 @@ def test_a_starved_holder_on_a_slow_machine_gives_way_before_its_sounds_are_late
     cluster.until(lambda: radio.step() or holders(cluster) == HOLDERS | {"part/1": "n3"}, limit_s=1.6)
 
 
+@pytest.mark.parametrize("is_slower", [False, True])
+def test_a_holder_with_half_a_processor_gives_way_only_to_a_plainly_quicker_machine(
+    cluster, world, is_slower
+):
+    cluster.cpu_share, slow, radio, until_s = 0.55, cluster.nodes[1], Radio(cluster, world), cluster.now_s + 3
+    slow.service.lag.pause_s, slow.service.lag.note_pause = 0.03 * is_slower, lambda _: None
+    slow.cores["part/1"]._host._hear = lambda: None
+    cluster.until(lambda: radio.step() or cluster.now_s > until_s)
+    assert holders(cluster)["part/1"] == ("n3" if is_slower else "n2")
+
+
 def test_a_holder_that_falls_behind_on_a_whole_processor_keeps_its_part(cluster, world):
     cluster.cpu_share, radio, until_s = 1.0, Radio(cluster, world), cluster.now_s + 10
     cluster.nodes[1].cores["part/1"]._host._hear = lambda: None

@@ -139,7 +139,6 @@ class Service(SendersApi, HistoryApi):
         self._calibrator: CalibratorRole = CalibratorRole(host, options.start_worker, options.searches)
         self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: self._calibrator})
         self._seats.used_share = lambda: usages.used_share(presence.peers.beats(time.monotonic()))
-        self._core.num_unmapped = self._calibrator.num_unmapped
         self._seats.on_silence = self._core.expect
         self._leader_work = self._core.leader_work
         self._leader_work.append(self._run_leader_tasks)

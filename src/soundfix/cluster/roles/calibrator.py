@@ -115,10 +115,6 @@ class CalibratorRole:
             if seat in self._node.presence.holds
         }
 
-    def num_unmapped(self) -> int:
-        """Return about how many arrays a site has, or has ties for. From its first epoch on it is 0."""
-        return 0 if self._state.stored_epoch else max(self._num_tied, self._num_unmapped)
-
     async def work(self, tenure: Tenure) -> NoReturn:
         """Work for one term."""
         if tenure.seat != SEAT:

@@ -61,7 +61,7 @@ _SLOWEST_HALF_LIFE_S = 1800.0
 # A core that has begun has this long to load its ground. Any other node's would have to do the same.
 _STARTING_S = 10.0
 # New standbys wait until a node's other cores have been on time for so long, but no longer than the next.
-_ON_TIME_S, _CATCHING_UP_S = 3.0, 30.0
+_ON_TIME_S, _CATCHING_UP_S = 2.0, 10.0
 # A core is ready while it is less than this far behind the log, which is more than a standby's reports wait.
 _READY_LAG_S = 0.5
 # While a holder is this far behind on less than this share of a processor, and for so long afterwards, its
@@ -75,7 +75,8 @@ _SHED_AFTER_S, _SHED_S = 5.0, 30.0
 # A holder that is this far behind gives way to a standby that is ready, and is not ready itself for a while.
 # It does so only if it gets less than this share of a processor. Otherwise the next holder would be as late.
 _LATE_S = 2.0
-_SOON_LATE_S = 0.7  # This is enough if its whole machine is plainly slower than the standby's.
+# If its whole machine is plainly slower than the standby's, it is enough to be strained and so far behind.
+_SOON_LATE_S = 0.7
 _STARVED_SHARE = 0.4
 _YIELD_S = 30.0
 # Batches that wait longer than this are given up, which also bounds their memory.
@@ -375,10 +376,10 @@ class Core:
         return [beat for beat in self._node.presence.peers.beats(time.monotonic()) if self.seat in beat.ready]
 
     def _yield_if_late(self) -> None:
-        if self.lag_s <= _SOON_LATE_S or self._cpu_share >= _STARVED_SHARE:
+        if self.lag_s <= _SOON_LATE_S or self._cpu_share >= _STRAINED_SHARE:
             return
-        lag = self._node.presence.lag
-        if any(self.lag_s > _LATE_S or lag.is_outdone_by(beat) for beat in self._ready_standbys()):
+        lag, is_starved = self._node.presence.lag, self.lag_s > _LATE_S and self._cpu_share < _STARVED_SHARE
+        if any(is_starved or lag.is_outdone_by(beat) for beat in self._ready_standbys()):
             self._yielded_s = time.monotonic()
             raise SeatLost("its core is short of CPU time and has fallen behind, and another node's has not")
 

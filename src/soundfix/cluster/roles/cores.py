@@ -1,7 +1,7 @@
 """A node's cores: one process for each part that it holds or stands by for.
 
-A process takes seconds to load its code. So on a site with a placing, the node keeps one more loaded, its
-*spare*, which becomes the core of the next part that the node is given or has to take.
+A node claims a part only if it has a process for it. So on a site with a placing, it keeps one more running,
+its *spare*, which becomes the core of the next part that the node is given or has to take.
 """
 
 import asyncio
@@ -39,7 +39,6 @@ _LINGER_S = 20.0
 _ENDING_S = 0.25  # If a term's duties take longer than this to end, another node must not wait for them.
 # After so many recent crashes the process itself may be spoilt, so a standby that fails gets a new one.
 _CRASHES_TO_REPLACE = 3
-_ARRAYS_A_FIRST_PART, _MOST_FORESEEN = 5000, 5
 # No part has so many arrays. A site that does is cut within this long of its start, by so many plans.
 _SURELY_CUT_ARRAYS, _FIRST_CUT_S, _PLANS_A_CUT = 40_000, 60.0, 2
 
@@ -64,8 +63,6 @@ class CoreRole:
         self.leader_work: list[Callable[[Tenure], Coroutine[None, None, None]]] = []
         """The site's duties, which run during each term as leader. One that fails ends the term."""
         self.cores: dict[SeatName, Core] = {}
-        self.num_unmapped: Callable[[], int] = lambda: 0
-        """Says how many arrays a site has, or has ties for, until its first epoch."""
         self._node, self._presence, self._state = node, node.presence, node.replica.ledger.state
         self._start = start
         self._failure: asyncio.Future[None] | None = None
@@ -199,16 +196,6 @@ class CoreRole:
         is_large = len(self._node.replica.ledger.roster.arrays) > LARGE_ARRAYS
         return LEADER in self._state.placing or (is_large and len(self._presence.nodes) > 1)
 
-    def _num_foreseen(self) -> int:
-        """Return how many cores a large site's first cut will give this node, to hold and to stand by.
-
-        They load while the machine is idle. After the cut, they would take its time from the first maps.
-        """
-        num_nodes, num_arrays = len(self._presence.nodes), self.num_unmapped()
-        if num_nodes < 2 or num_arrays < LARGE_ARRAYS:
-            return 0
-        return min(math.ceil(2 * num_arrays / _ARRAYS_A_FIRST_PART / num_nodes), _MOST_FORESEEN)
-
     def _all_run(self) -> bool:
         return all(seat in self.cores and self.cores[seat].works for seat in self._wanted())
 
@@ -226,7 +213,6 @@ class CoreRole:
                 if seat not in self.cores and (idle := self._idle()) and self._may_begin(seat):
                     self._begin(seat, idle[0])
             num_lacking = len(set(wanted).difference(self.cores)) + self._keeps_spare()
-            num_lacking = max(num_lacking, self._num_foreseen() - len(self.cores))
             while len(self._free) > num_lacking:
                 self._free.pop().task.cancel()
             self.has_run |= bool(self._idle())
