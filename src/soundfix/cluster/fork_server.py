@@ -9,6 +9,7 @@ import ctypes
 import faulthandler
 import gc
 import importlib
+import itertools
 import multiprocessing.spawn
 import os
 import pickle
@@ -19,12 +20,14 @@ import socket
 import sys
 import threading
 import traceback
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
 from soundfix.cluster import children
-from soundfix.cluster.forking import NEWS, Heritage, fork_server
+from soundfix.cluster.forking import FORK_WHEN_LOADED, LOAD, NEWS, Heritage, fork_server
 
+_DONE = object()
 _MOST_DESCRIPTORS = 16
 _ARGUMENTS_FIELD = 45  # In /proc/self/stat, counted from the state. It and the next bound the command line.
 
@@ -34,6 +37,9 @@ class _Server:
         self._requests, self._for_children = requests, for_children
         self._lifelines: dict[int, socket.socket] = {}
         """By the id of the child."""
+        self._steps = _load()
+        self._waiting: list[list[int]] = []
+        """The descriptors of each request that waits for the last of those steps."""
         self._poll = select.poll()
         self._signals = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(self._signals[1], warn_on_full_buffer=False)
@@ -43,7 +49,7 @@ class _Server:
 
     def run(self) -> NoReturn:
         while True:
-            ready = dict(self._poll.poll())
+            ready = dict(self._poll.poll(0 if self._steps else None))
             for pid, lifeline in self._lifelines.items():
                 if lifeline.fileno() in ready:
                     os.kill(pid, signal.SIGKILL)
@@ -52,10 +58,19 @@ class _Server:
                 os.read(self._signals[0], 4096)
                 self._reap()
             if self._requests.fileno() in ready:
-                if descriptors := socket.recv_fds(self._requests, 1, _MOST_DESCRIPTORS)[1]:
-                    self._fork(descriptors)
-                else:
-                    _load()
+                self._take(*socket.recv_fds(self._requests, 1, _MOST_DESCRIPTORS)[:2])
+            elif self._steps and next(self._steps, _DONE) is _DONE:
+                self._steps = None
+            while self._waiting and not self._steps:
+                self._fork(self._waiting.pop(0))
+
+    def _take(self, request: bytes, descriptors: list[int]) -> None:
+        if request == LOAD:
+            self._steps = _load()
+        elif request == FORK_WHEN_LOADED:
+            self._waiting.append(descriptors)
+        else:
+            self._fork(descriptors)
 
     def _reap(self) -> None:
         while self._lifelines and (ended := os.waitpid(-1, os.WNOHANG))[0]:
@@ -67,6 +82,8 @@ class _Server:
 
     def _fork(self, descriptors: list[int]) -> None:
         lifeline, server = socket.socket(fileno=descriptors.pop(0)), os.getpid()
+        # A collection writes to each object that it visits, which would give every child a copy of them all.
+        gc.freeze()
         try:
             pid = os.fork()
         except OSError as error:  # The other children go on, and this one counts as killed.
@@ -104,7 +121,7 @@ class _Server:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         for each in (self._requests, *self._lifelines.values()):
             each.close()
-        for end in self._signals:
+        for end in itertools.chain(self._signals, *self._waiting):
             os.close(end)
 
 
@@ -151,11 +168,9 @@ def _set_title(title: str) -> None:
     ctypes.memmove(start, title.encode()[: stop - start - 1].ljust(stop - start, b"\0"), stop - start)
 
 
-def _load() -> None:
-    if preload := sys.argv[3].strip():
-        importlib.import_module(preload).load()
-    # A collection writes to each object that it visits, which would give every child a copy of them all.
-    gc.freeze()
+def _load() -> Iterator[object] | None:
+    preload = sys.argv[3].strip()
+    return importlib.import_module(preload).load() if preload else None
 
 
 def main() -> NoReturn:
@@ -163,7 +178,6 @@ def main() -> NoReturn:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     faulthandler.enable()  # A fatal signal then leaves each thread's stack in the log.
     gc.disable()
-    _load()
     _Server(*(socket.socket(fileno=int(each)) for each in sys.argv[1:3])).run()
 
 

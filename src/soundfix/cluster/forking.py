@@ -29,6 +29,8 @@ from soundfix.cluster import children
 
 NEWS = struct.Struct("=?i")
 """A message on a lifeline: whether the child has ended, and then its exit code, or else its id."""
+FORK, FORK_WHEN_LOADED, LOAD = b"f", b"w", b"l"
+"""The requests that the server takes."""
 
 _SERVER = "soundfix.cluster.fork_server"
 # The server's command line is this long, since each child writes its own title over it.
@@ -68,7 +70,9 @@ class Forked:
         *arguments: object,
         descriptors: Sequence[int] = (),
         niceness: int = 0,
+        can_wait: bool = False,
     ) -> None:
+        """One that `can_wait` begins only when the server has loaded all that it ever will."""
         self.returncode: int | None = None
         """As in `subprocess.Popen`. A child that was lost with the server counts as killed."""
         self._title = title
@@ -80,7 +84,7 @@ class Forked:
             pickle.dump((run, arguments), call)
             call.flush()
             given = [theirs.fileno(), call.fileno(), 1, 2, *descriptors]
-            socket.send_fds(fork_server.requests(), [b"\0"], given)
+            socket.send_fds(fork_server.requests(), [FORK_WHEN_LOADED if can_wait else FORK], given)
 
     def __del__(self) -> None:
         with contextlib.suppress(AttributeError):  # No socket could be made.
@@ -143,9 +147,9 @@ class Forked:
         poll.poll(100)  # Another thread may read the news first.
 
 
-def fork_module(module: str, descriptors: Sequence[int], *words: str, niceness: int = 0) -> Forked:
+def fork_module(module: str, descriptors: Sequence[int], *words: str, can_wait: bool = False) -> Forked:
     """Run a module as `python -m` would. Its arguments are the numbers of `descriptors`, and then `words`."""
-    return Forked(module, _run_module, module, words, descriptors=descriptors, niceness=niceness)
+    return Forked(module, _run_module, module, words, descriptors=descriptors, can_wait=can_wait)
 
 
 def _run_module(descriptors: list[int], module: str, words: Sequence[str]) -> None:
@@ -187,13 +191,16 @@ class _Server:
         self._starting = threading.Lock()
 
     def start(self, preload: str) -> None:
-        """Start it before its first use. It imports the module `preload`, and calls that module's `load`."""
+        """Start it before its first use. It imports the module `preload`, and calls that module's `load`.
+
+        That returns an iterator, whose short steps the server takes whenever nobody waits for it.
+        """
         self._preload = preload
         self.requests()
 
     def load_again(self) -> None:
         """Have it call `load` once more, since there is more to load now."""
-        self.requests().send(b"\0")
+        self.requests().send(LOAD)
 
     def adopt(self, requests: socket.socket) -> None:
         """In a new child that has imported its main module, use the server that it came from."""

@@ -1,8 +1,10 @@
 """What a node's fork server loads, so that none of its children has to."""
 
 import importlib
+from collections.abc import Iterator
 
 from soundfix.cluster.compiling import lacking
+from soundfix.compiler.cache import load_cached
 from soundfix.site.warm import warm_up
 
 _MODULES = (
@@ -16,9 +18,11 @@ _MODULES = (
 )
 
 
-def load() -> None:
-    """Import the children's modules, and load the kernels that the cores run."""
+def load() -> Iterator[None]:
+    """Import the children's modules and load the cores' kernels. Return the steps that load all others."""
     for module in _MODULES:
         importlib.import_module(f"{__package__}.{module}")
-    if not lacking():
-        warm_up()
+    if lacking():
+        return iter(())
+    warm_up()
+    return load_cached()

@@ -30,6 +30,7 @@ import numpy as np
 from numba.core import caching, compiler, serialize
 from numba.core.dispatcher import Dispatcher
 from numba.core.types.containers import BaseTuple
+from numba.core.typing import Signature
 
 # Code that was compiled from an earlier source is kept this long, for whoever switches between branches.
 _KEEP_S = 7 * 86400.0
@@ -37,6 +38,8 @@ _LIBRARIES = frozenset({"numba", "numpy", "scipy", *sys.stdlib_module_names})
 SHIPPED = Path(__file__).with_name("shipped")
 _SHIPPED_CPU = "x86-64-v3"
 _SHIPPED_FEATURES = ("avx", "avx2", "bmi", "bmi2", "f16c", "fma", "lzcnt", "movbe", "xsave")
+
+_dispatchers: list[Any] = []
 
 
 def cache_folders() -> list[Path]:
@@ -63,6 +66,25 @@ def is_cached(dispatcher: Any) -> bool:
     return any(any(folder.glob(f"{prefix}-*")) for folder, prefix in places if os.access(folder, os.R_OK))
 
 
+def load_cached() -> Iterator[None]:
+    """Load every imported function for all the types that it has been compiled for. Yield after each."""
+    for dispatcher in list(_dispatchers):
+        for folder, prefix in dispatcher._cache.places(dispatcher.targetctx.codegen()):
+            loaded = {_file_name(prefix, signature) for signature in dispatcher.signatures}
+            for path in folder.glob(f"{prefix}-*") if os.access(folder, os.R_OK) else ():
+                # The file may be short, or be for a type of argument that no longer exists.
+                with contextlib.suppress(Exception):
+                    if path.name not in loaded and (signature := _signature_in(path, prefix)):
+                        dispatcher.compile(signature)
+        yield
+
+
+def _signature_in(path: Path, prefix: str) -> Any:
+    """Return the types that a file is for, unless they have changed so that the file would not be found."""
+    (signature,) = (each for each in pickle.loads(path.read_bytes()) if isinstance(each, Signature))
+    return signature.args if _file_name(prefix, signature) == path.name else None
+
+
 @contextlib.contextmanager
 def sole_compiler(folder: Path, dispatchers: Iterable[Any]) -> Iterator[None]:
     """Wait until no other process is compiling the same code for the same folder."""
@@ -85,6 +107,7 @@ class DigestCache(caching.NullCache):  # type: ignore[misc]
         function = self._function = dispatcher.py_func
         self._options = sorted(dispatcher.targetoptions.items())
         self._name = f"{function.__module__}.{function.__qualname__}"
+        _dispatchers.append(dispatcher)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         context.refresh()

@@ -89,7 +89,7 @@ async def start_process(module: str) -> AsyncIterator[Worker]:
     """The real `StartWorker`. It waits while the fork server loads its code."""
     ours, theirs = socket.socketpair()
     with ours, theirs:
-        child = fork_module(f"{__package__}.{module}", [theirs.fileno()])
+        child = fork_module(f"{__package__}.{module}", [theirs.fileno()], can_wait=module != CORE)
         theirs.close()
         try:
             await child.until_begun()
