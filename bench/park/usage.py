@@ -27,10 +27,11 @@ USES = {
 def processes_of(process, role):
     yield role, process
     for child in process.children():
-        command = " ".join(child.cmdline())
-        named, helped = ROLE.search(command), HELPER.search(command)
-        owner = helped[0] if helped else role.removesuffix("+")
-        yield from processes_of(child, named[0] if named else f"{owner}+")
+        with contextlib.suppress(psutil.NoSuchProcess):
+            command = " ".join(child.cmdline())
+            named, helped = ROLE.search(command), HELPER.search(command)
+            owner = helped[0] if helped else role.removesuffix("+")
+            yield from processes_of(child, named[0] if named else f"{owner}+")
 
 
 def queued_s(process):

@@ -6,6 +6,7 @@ import sys
 
 from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.forking import Forked, fork_server
+from soundfix.cluster.roles import core_process
 from soundfix.compiler.cache import DigestCache
 from soundfix.districts.cutting.warm import warm_up_planner
 from soundfix.site.warm import warm_up
@@ -22,12 +23,13 @@ def count_loads(_):
 
 def fork_one():
     fork_server.start("soundfix.cluster.preload")
+    sys.modules["__main__"] = core_process  # It is so for a backfill.
     Forked("soundfix test", count_loads, can_wait=True).wait()
 
 
-def test_a_child_begins_with_its_kernels_loaded():
+def test_a_child_begins_with_its_kernels_loaded_and_warns_of_nothing():
     compile_locator(print)
     warm_up_planner()
     command = [sys.executable, "-c", f"from {__name__} import fork_one; fork_one()"]
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-    assert subprocess.check_output(command, env=environment, text=True) == "0\n"
+    assert subprocess.check_output(command, env=environment, stderr=subprocess.STDOUT) == b"0\n"

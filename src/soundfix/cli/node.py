@@ -46,9 +46,10 @@ def node(
 
 @contextlib.contextmanager
 def _without_collections() -> Iterator[None]:
-    """Loading makes little garbage, and the search for it would take a tenth of the time."""
+    """Code lasts for ever, so no collection need visit it, either now or later."""
     gc.disable()
     try:
         yield
     finally:
+        gc.freeze()
         gc.enable()

@@ -136,6 +136,7 @@ def _live(requests: socket.socket, lifeline: socket.socket, call: int, *descript
         _inherit(heritage := pickle.load(file))
         with contextlib.suppress(ConnectionError):  # The server is about to kill it.
             lifeline.send(NEWS.pack(False, os.getpid()))
+        sys.modules.pop(heritage.preparation.get("init_main_from_name"), None)  # Or `runpy` warns.
         multiprocessing.spawn.prepare(heritage.preparation)
         fork_server.adopt(requests)
         run, arguments = pickle.load(file)
