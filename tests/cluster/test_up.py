@@ -54,7 +54,8 @@ def test_three_nodes_keep_every_report_through_a_pause_a_power_cut_and_lost_disk
     os.kill(n1["pid"], signal.SIGKILL)
     eventually(lambda: group_is_gone(n1["pid"]))
     site.report(n2)
-    for path in Path(n1["dir"]).glob("archive.sqlite*"):
+    # A node that has had to copy an archive also has an empty folder for segments.
+    for path in filter(Path.is_file, Path(n1["dir"]).glob("archive.sqlite*")):
         path.write_bytes(b"\xa5" * path.stat().st_size)
     site.restart(n1)
     site.report(n1)
