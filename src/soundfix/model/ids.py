@@ -1,6 +1,7 @@
 """Ids of events and incidents: a letter, then the cursor of the first line in base 36."""
 
 import re
+from functools import lru_cache
 from typing import Literal
 
 import numpy as np
@@ -14,11 +15,14 @@ _DIGIT_PAIRS = [np.base_repr(number, 36).lower().zfill(2) for number in range(36
 
 def make_id(letter: Letter, cursor: int) -> str:
     """Return the id of the event ("e") or incident ("i") whose first line has this cursor."""
-    digits = ""
-    while cursor:
-        cursor, low = divmod(cursor, len(_DIGIT_PAIRS))
-        digits = _DIGIT_PAIRS[low] + digits
-    return letter + digits.removeprefix("0")
+    high, low = divmod(cursor, len(_DIGIT_PAIRS))
+    return letter + (_digits(high) + _DIGIT_PAIRS[low] if high else _DIGIT_PAIRS[low].lstrip("0"))
+
+
+@lru_cache(maxsize=256)
+def _digits(number: int) -> str:
+    """Ids that are made at about one time differ only in their last digits."""
+    return make_id("e", number)[1:]
 
 
 def is_id(text: str, letter: Letter) -> bool:

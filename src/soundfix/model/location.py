@@ -29,6 +29,15 @@ class MayBe(StrEnum):
     """It has no position, and may have come from far outside its rough area."""
 
 
+def ellipse_axes(xx: float, xy: float, yy: float, north_deg: float) -> tuple[float, float, float]:
+    """Return the fields of `Ellipse.from_covariance`. Compiled code calls this too."""
+    mean, spread = (xx + yy) / 2, math.hypot((xx - yy) / 2, xy)
+    major_m = SIGMAS_95 * math.sqrt(mean + spread)
+    minor_m = SIGMAS_95 * math.sqrt(max(mean - spread, 0.0))
+    azimuth_deg = 90.0 - math.degrees(math.atan2(2 * xy, xx - yy)) / 2 - north_deg
+    return math.ceil(major_m * 100) / 100, math.ceil(minor_m * 100) / 100, round(azimuth_deg, 1) % 180
+
+
 class Ellipse(msgspec.Struct, frozen=True, gc=False):
     """A horizontal 95% region. The major axis is clockwise from +y, or from true north when tied."""
 
@@ -39,13 +48,7 @@ class Ellipse(msgspec.Struct, frozen=True, gc=False):
     @classmethod
     def from_covariance(cls, xx: float, xy: float, yy: float, north_deg: float = 0.0) -> "Ellipse":
         """`north_deg` is true north, clockwise from +y. Axes are rounded up to a centimetre."""
-        mean, spread = (xx + yy) / 2, math.hypot((xx - yy) / 2, xy)
-        major_m = SIGMAS_95 * math.sqrt(mean + spread)
-        minor_m = SIGMAS_95 * math.sqrt(max(mean - spread, 0.0))
-        azimuth_deg = 90.0 - math.degrees(math.atan2(2 * xy, xx - yy)) / 2 - north_deg
-        return cls(
-            math.ceil(major_m * 100) / 100, math.ceil(minor_m * 100) / 100, round(azimuth_deg, 1) % 180
-        )
+        return cls(*ellipse_axes(xx, xy, yy, north_deg))
 
     def covariance(self, north_deg: float = 0.0) -> tuple[float, float, float]:
         """Return xx, xy and yy in square metres: the inverse of `from_covariance`."""

@@ -207,15 +207,17 @@ class Leader:
     def _publish(self, due: list[Solved]) -> None:
         # The arbiter passes over the withdrawal of a track that it has not heard of.
         if sounds := [proposal for proposal, _ in due if proposal.report_ids]:
-            firsts = np.array(self._labels.expect([each.report_ids for each in sounds]))
+            firsts = self._labels.reports([each.report_ids[0] for each in sounds])["array"]
             chosen = iter(self._are_own(sounds, firsts).tolist())
             due = [each for each in due if not each[0].report_ids or next(chosen)]
         if self._inherited or self._disowned:
             self._reconcile([proposal for proposal, _ in due])
-        for proposal, solved in due:
-            if self._now_s is None:
-                self._feed_writer.advance(proposal.decided_s)
-            self._transactor.transact(partial(self._follow, proposal, solved), proposal.track)
+        if self._ground.still_read is not None:
+            self._labels.expect([proposal.report_ids for proposal, _ in due])
+        follow = self._follow if self._now_s is not None else self._follow_when_decided
+        self._transactor.transact_each([(follow, each, each[0].track) for each in due])
+        if due and self._now_s is None:
+            self._feed_writer.advance(due[-1][0].decided_s)
 
     def note(self, reports: Table, read_s: float) -> None:
         """Take new reports, which the live locator has read at this time or on receipt."""
@@ -227,6 +229,7 @@ class Leader:
         """Say that the live locator has skipped some reports. Its open tracks go to the backfill."""
         self.backfill.owe(self._own_arrays(), self._progress[0][1], next_report_id, Why.MISSED)
         self._refinements.flush()
+        self._transactor.transact_each([])  # Work that has waited is the present arbiter's.
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
         self._live_arbiter, self._feed_writer.doubts.has_gap = self._new_arbiter(), True
 
@@ -385,9 +388,12 @@ class Leader:
         elif track.withdrawn:
             self._disowned.append(track.proposal)
         else:
-            self._transactor.transact(
-                partial(self._follow, track.proposal, track.solved), track.proposal.track
-            )
+            deal = self._follow, (track.proposal, track.solved), track.proposal.track
+            self._transactor.transact_each([deal])
+
+    def _follow_when_decided(self, proposal: Proposal, solved: Epoch) -> None:
+        self._feed_writer.advance(proposal.decided_s)
+        self._follow(proposal, solved)
 
     def _follow(self, proposal: Proposal, solved: Epoch) -> None:
         if (

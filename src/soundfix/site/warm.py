@@ -12,13 +12,13 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
-from soundfix.model.location import Location
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT, Names, Roster
 from soundfix.site.dating import time_bounds
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed import grouping
+from soundfix.site.feed.drafting import Drafts, Wanted
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.storage.labels import Labels
@@ -35,7 +35,7 @@ ENTRY_POINTS = {
         packing._pack,
         rendering.render,
         grouping._learn_and_choose,
-        time_bounds._date,
+        time_bounds.date_each,
         time_bounds._bounds,
     )
 }
@@ -56,13 +56,12 @@ def warm_up() -> None:
     warm_up_reading()
     incidents = grouping.Incidents()
     incidents.awaits_engine("", 0.0, 0.0, 0.0)
-    incidents.beside(
-        Location(event="e2", incident="i1", revision=1, epoch=0, status="located", published=0.0, cursor="2")
-    )
+    spans, proposal = LiveSpans(Roster(Names([""]))), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)
+    wanted, view = Wanted(proposal, None, None, False, (), 0.0), (Roster().kinds.names, spans, incidents)
+    Drafts([wanted], reports, 1, Epoch(0, calibration), *view).onsets(0).bounds(spans)
+    grouping.warm_up_learning()
     incidents.settle(0, [0])
     incidents.sweep()
-    spans, proposal = LiveSpans(Roster(Names([""]))), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)
-    time_bounds.Dated([(proposal, None)], reports, Epoch(0, Calibration()), spans).onsets(0).bounds(spans)
     spans.observe(reports)
     labels = Labels(Roster(), MemoryHistory(reports))
     labels.extend(Ground(replace(WHOLE, owns_from=UNNUMBERED)).select(reports))

@@ -5,23 +5,18 @@ sound fit each other, so their clocks share whatever error they have, and each o
 The calibration's own reading is always among those covered.
 """
 
-import itertools
-import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.locate.kernels.cache import LINE_BYTES, fetch
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.proposal import Proposal, Sort
+from soundfix.locate.proposal import Sort
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import brief
-from soundfix.model.location import Ellipse
 from soundfix.site.dating.link_lags import apply_sound, most_lag_s
 from soundfix.site.dating.live_spans import LiveSpans, has_open_break, made_between
-from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.plausibility import confidence, ranges_to_m, source_level_db
 
 # Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much,
@@ -36,6 +31,7 @@ _STRAYS = 1  # so many of a sound's reports may have joined it by chance, and mu
 # were made in breaks, one's close bounds may be chance. Those of a break are over this wide, lags aside.
 _BREAKS_A_STRAY = 2.5
 _BREAK_S = 10.0
+_BANG = int(Sort.BANG)
 
 
 class Bounds(NamedTuple):
@@ -68,95 +64,49 @@ class Onsets(NamedTuple):
         return Bounds(*_bounds(*times_s, self.reports, self.onsets_s, spans.rows, *radio, spans.ahead_s))
 
 
-class Dated:
-    """The bounds of several proposals of one epoch, as if each had been given to `Onsets.bounds` in turn."""
-
-    def __init__(
-        self,
-        sounds: Sequence[tuple[Proposal, Ellipse | None]],
-        reports: Table,
-        solved: Epoch,
-        spans: LiveSpans,
-    ) -> None:
-        """`reports` are the `REPORT` rows of one proposal after another."""
-        calibration, index, self._reports = solved.calibration, solved.clock_index, reports
-        self.edges = [0, *itertools.accumulate(len(proposal.report_ids) for proposal, _ in sounds)]
-        """Where each one's reports begin, and then where the last one's end."""
-        speeds_mps = calibration.regions["speed_mps"]
-        self._sounds = np.array([_sound(proposal, ellipse, speeds_mps) for proposal, ellipse in sounds])
-        clock_rows, self._onsets_s = index.read(reports)
-        self._results = _date(
-            self._sounds, np.array(self.edges), reports, clock_rows, self._onsets_s, calibration.clocks,
-            calibration.placements, spans.rows, spans.radio.usual_s, spans.radio.tolerance_s, spans.ahead_s,
-        )  # fmt: skip
-        rows = self._results.tolist()
-        self.bounds = [
-            Bounds(first_s, last_s, is_open > 0, assumes > 0)
-            for first_s, last_s, is_open, assumes, _, _, _ in rows
-        ]
-        self.plausibilities = [(row[4], int(row[5]) if row[5] > 0 else None) for row in rows]
-        """Each one's `confidence` and `source_db`, which come from the same reports and ranges."""
-
-    def onsets(self, row: int) -> Onsets:
-        """Return what gives a proposal's bounds again, after further deliveries."""
-        own, (time_s, error_s) = slice(*self.edges[row : row + 2]), self._sounds[row, :2].tolist()
-        lasted_s = float(self._results[row, -1])
-        return Onsets(time_s, error_s, self._reports[own].copy(), self._onsets_s[own].copy(), lasted_s)
-
-
-def _sound(proposal: Proposal, ellipse: Ellipse | None, speeds_mps: Floats) -> tuple[float, ...]:
-    """Return its time and its error, its place or NaN, the speed of sound, 1 for a bang, and its kind."""
-    if not ((fix := proposal.fix) and ellipse):
-        return proposal.time_s, _UNLOCATED_WAY_S, *[math.nan] * 5, proposal.kind
-    error_s, is_bang = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m, float(proposal.sort == Sort.BANG)
-    speed_mps = speeds_mps.item(proposal.region)
-    return proposal.time_s, error_s, fix.x_m, fix.y_m, fix.z_m, speed_mps, is_bang, proposal.kind
-
-
 @brief
-def _date(
-    sounds: Floats,
-    edges: Ints,
+def date_each(
+    lines: Table,
     reports: Table,
     clock_rows: Ints,
     onsets_s: Floats,
     clocks: Table,
     placements: Table,
+    regions: Table,
     spans: Table,
     usual_s: float,
     tolerance_s: float,
     ahead_s: float,
-) -> Floats:
-    """Return a row for each `_sound`: its `Bounds`, its plausibility, and `Onsets.lasted_s`.
+) -> None:
+    """Give each of some `LINE` rows its bounds, as if by `Onsets.bounds` in turn, and its plausibility.
 
-    It replaces a bang's onsets.
+    That comes from the same reports and ranges. A bang's onsets are replaced.
     """
-    results = np.empty((len(sounds), 7))
     for report in range(len(reports)):
         fetch(spans[reports[report]["array"]], spans.itemsize // LINE_BYTES + 1)
         if clock_rows[report] != NO_ROW:
             fetch(placements[clocks[clock_rows[report]]["placement"]], 1)
-    for row in range(len(sounds)):
-        time_s, error_s, x_m, y_m, z_m, speed_mps, is_bang, kind = sounds[row]
-        first, stop, lasted_s, source_db = edges[row], edges[row + 1], 0.0, np.nan
-        if not np.isnan(x_m):
-            ranges_m = ranges_to_m((x_m, y_m, z_m), clock_rows[first:stop], clocks, placements)
+    first = 0
+    for line in lines:
+        time_s, stop, exact_m = line["exact_s"], line["stop"], line["exact_m"]
+        own, error_s, lasted_s, source_db = slice(first, stop), _UNLOCATED_WAY_S, 0.0, np.nan
+        if not np.isnan(exact_m[0]):
+            error_s = _WAY_ERROR_S + _ERROR_S_PER_M * line["semi_major_m"]
+            ranges_m = ranges_to_m((exact_m[0], exact_m[1], exact_m[2]), clock_rows[own], clocks, placements)
             for report in range(first, stop):
-                arrival_s = time_s + ranges_m[report - first] / speed_mps
-                if is_bang:
+                arrival_s = time_s + ranges_m[report - first] / regions[line["region"]]["speed_mps"]
+                if line["sort"] == _BANG:
                     # A past sound may have been read by the clocks of its own time, not this epoch's.
                     onsets_s[report] = arrival_s
                 else:
                     lasted_s = np.fmax(lasted_s, arrival_s - onsets_s[report])
-            source_db = source_level_db(reports[first:stop], ranges_m)
-        own = slice(first, stop)
-        earliest_s, latest_s, is_open, assumes = _bounds(
+            source_db = source_level_db(reports[own], ranges_m)
+        line["earliest_s"], line["latest_s"], line["is_open"], line["assumes_steady_link"] = _bounds(
             time_s, error_s, lasted_s, reports[own], onsets_s[own], spans, usual_s, tolerance_s, ahead_s
         )
-        results[row, 0], results[row, 1], results[row, 2] = earliest_s, latest_s, is_open
-        results[row, 3], results[row, 4] = assumes, confidence(int(kind), reports[own], source_db)
-        results[row, 5], results[row, 6] = np.rint(source_db), lasted_s
-    return results
+        line["confidence"] = confidence(line["kind"], reports[own], source_db)
+        line["source_db"] = np.rint(source_db) if source_db > 0 else 0.0
+        line["error_s"], line["lasted_s"], first = error_s, lasted_s, stop
 
 
 @brief

@@ -156,6 +156,7 @@ class Epoch:
 _ELSEWHERE_M = 80.0  # No refit of a right place moves it so far from one epoch to the next.
 _OUTVOTED = 2  # So few misplaced arrays were left out of their sounds, or counted for little.
 _FRAME_SPACING_M = 1e7  # wider than any site
+DEGREE_DECIMALS = 7
 
 
 def geolocate(frame: Frame, x_m: float, y_m: float) -> tuple[float | None, float | None, float]:
@@ -163,4 +164,5 @@ def geolocate(frame: Frame, x_m: float, y_m: float) -> tuple[float | None, float
     if frame.origin_lat_lon is None:
         return None, None, 0.0
     lon, lat = earth.projection(frame.origin_lat_lon)(x_m, y_m, inverse=True)
-    return round(lat, 7), round(lon, 7), earth.true_north_deg(frame.origin_lat_lon, lat, lon)
+    north_deg = earth.true_north_deg(frame.origin_lat_lon, lat, lon)
+    return round(lat, DEGREE_DECIMALS), round(lon, DEGREE_DECIMALS), north_deg

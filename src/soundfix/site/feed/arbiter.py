@@ -54,9 +54,18 @@ class Arbiter:
         """A line of each track's event. It is kept for its id, which the ledger may yet change."""
 
     def follow(self, proposal: Proposal, solved: Epoch) -> None:
-        """Publish the next step of one of the live locator's tracks."""
+        """Publish the next step of one of the live locator's tracks. An uncontested line is only queued."""
         if not self._recall(proposal, is_live=True):
             return
+        writer, own = self._feed_writer, self._event_of(proposal.track)
+        if writer.may_change(proposal, own):
+            writer.flush()
+            own = self._event_of(proposal.track)
+        owners = set(map(self._published.owners.get, proposal.report_ids))
+        if owners and owners <= {None, own and own.location.event}:
+            writer.queue(proposal, solved, own, self._track_lines)
+            return
+        writer.flush()
         own = self._event_of(proposal.track)
         if not proposal.report_ids:
             if own:
@@ -100,6 +109,7 @@ class Arbiter:
 
     def has_event(self, proposal: Proposal) -> bool:
         """Return whether the feed has an event for this live track, or for its sound."""
+        self._feed_writer.flush()
         is_known = self._recall(proposal, is_live=True)
         return is_known and bool(self._event_of(proposal.track) or self._same_sound(proposal))
 
@@ -238,8 +248,6 @@ class Arbiter:
     def _publish(self, proposal: Proposal, solved: Epoch, own: Revision | None) -> Location | None:
         """Settle contested reports, then write the line. The stronger event keeps them."""
         event = own.location.event if own else None
-        if {None, event}.issuperset(map(self._published.owners.get, proposal.report_ids)):
-            return self._feed_writer.write(proposal, solved, own)
         rivals = [
             claim for claim in self._published.owning(proposal.report_ids) if claim[0].location.event != event
         ]

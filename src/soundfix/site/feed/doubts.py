@@ -63,9 +63,12 @@ class Doubts:
         """Lines that were published before the shots whose echoes they may be."""
 
     def of_located(
-        self, proposal: Proposal, new: Revision, old: Location | None, solved: Epoch
+        self, proposal: Proposal, new: Revision, old: Location | None, solved: Epoch, has_stayed: bool
     ) -> MayBe | None:
-        """Return the doubt on the line of a proposal, which revises `old` if any."""
+        """Return the doubt on the line of a proposal, which revises `old` if any.
+
+        `has_stayed` says that it is of a saw whose incident was heard at its spot long before.
+        """
         line, fix = new.location, proposal.fix
         # A run of shots is a volley. A refit knows less of a run than the line that it revises.
         if line.sort and (line.kind == SHOT or (old and old.may_be == MayBe.SEVERAL)):
@@ -93,7 +96,7 @@ class Doubts:
             return MayBe.NOISE
         if line.kind == SAW:
             # A saw that is heard rev by rev has no run, so its incident must show that it has stayed put.
-            return None if fix and self._published.incidents.has_stayed(line) else MayBe.ENGINE
+            return None if has_stayed else MayBe.ENGINE
         return self._compare_shots(new, solved) if fix and is_quiet and line.kind == SHOT else None
 
     def of_unlocated(self, new: Revision, known: MayBe | None) -> MayBe | None:

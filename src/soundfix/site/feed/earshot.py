@@ -6,6 +6,7 @@ from collections.abc import Set
 from msgspec.structs import replace
 
 from soundfix.feed.history import Revision
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.locate.proposal import Fix
 from soundfix.model.location import SIGMAS_95, Ellipse, Location
 from soundfix.site.storage.labels import Labels
@@ -37,9 +38,13 @@ def usable(fix: Fix | None) -> Fix | None:
 
 def widened_to_earshot(ellipse: Ellipse) -> Ellipse:
     """Return an ellipse that holds this one, and whose axes are both at least that long."""
-    return Ellipse(
-        max(ellipse.semi_major_m, EARSHOT_M), max(ellipse.semi_minor_m, EARSHOT_M), ellipse.azimuth_deg
-    )
+    return Ellipse(widened_m(ellipse.semi_major_m), widened_m(ellipse.semi_minor_m), ellipse.azimuth_deg)
+
+
+@kernel
+def widened_m(semi_axis_m: float) -> float:
+    """Return an axis of such an ellipse."""
+    return max(semi_axis_m, EARSHOT_M)
 
 
 def is_widened(line: Location) -> bool:

@@ -5,14 +5,14 @@ Which event a line is for is the arbiter's business.
 """
 
 import math
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, MutableMapping, Set
 from itertools import islice
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import force_setattr, replace
 
-from soundfix.feed.history import Head, Revision, Transactions
+from soundfix.feed.history import LABEL_BYTES, Head, Revision, Transactions
 from soundfix.feed.packed.layout import ANY_ARRAY
 from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
@@ -21,10 +21,12 @@ from soundfix.model.location import Ellipse, Location, MayBe, RegionReason, Regi
 from soundfix.model.report import Roster
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.outages import USUAL_DOUBT_S, Outages
-from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
-from soundfix.site.epochs.epoch import Epoch, geolocate
+from soundfix.site.dating.time_bounds import Bounds, Onsets
+from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.doubts import Doubts, Later
+from soundfix.site.feed.drafting import TIME_DECIMALS, Drafts, Wanted
 from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, usable, widened_to_earshot
+from soundfix.site.feed.grouping import Beside, Kin
 from soundfix.site.feed.kinds import with_site_kind
 from soundfix.site.feed.plausibility import MOST_CONFIDENCE
 from soundfix.site.feed.published import Published
@@ -69,7 +71,13 @@ class FeedWriter:
         self._kinds = roster.kinds.names
         self.labels = labels
         self._published = published
-        self.transactor = Transactor(published)
+        self._queued: dict[int, tuple[Wanted, MutableMapping[int, Location]]] = {}
+        """By track, in order: the lines that wait for `flush`, each with where it is then to be noted."""
+        self._queued_ids: set[int] = set()
+        """Their reports, and those of the lines that they revise."""
+        self._solved = Epoch(0, Calibration())
+        """The epoch that they were all located by."""
+        self.transactor = Transactor(published, self._queued, self.flush)
         self.epoch = head.epoch
         self.now_s = head.published_s
         self.degraded: Set[str] = frozenset()
@@ -78,21 +86,12 @@ class FeedWriter:
         self.lost_sounds = LostSounds()
         self.repeats = Repeats(published, labels)
         self.doubts = Doubts(published, labels)
-        self.outages = Outages(Epoch(0, Calibration()), [])
-        self._wide: dict[int, tuple[Revision, Onsets]] = {}
-        self._undated: list[tuple[Proposal, Revision, Epoch]] = []
-        """The newest lines, which lack their bounds on time. Those are quicker to find for many lines at
-        once, and the arbiter does not need them."""
-
-    @property
-    def wide(self) -> dict[int, tuple[Revision, Onsets]]:
+        self.outages = Outages(self._solved, [])
+        self.wide: dict[int, tuple[Revision, Onsets]] = {}
         """Oldest first and by first report: lines whose bounds on time may be narrowed, if they stand."""
-        self._date()
-        return self._wide
 
     def finish(self) -> tuple[list[Revision], Transactions]:
         """Complete the lines that have not been sent, and return them as a batch has them."""
-        self._date()
         unsent = slice(self.transactor.num_sent, None)
         lines, transactions = self._published.draft[unsent], Transactions(self.transactor.joined, {}, [])
         for row, (line, old) in enumerate(zip(lines, self._published.replaced[unsent], strict=True)):
@@ -120,55 +119,112 @@ class FeedWriter:
 
     def write(self, proposal: Proposal, solved: Epoch, previous: Revision | None) -> Location:
         """Publish a proposal as a revision of `previous`, or as a new event. Return the line."""
-        cursor = self._next_cursor()
-        old = previous.location if previous else None
+        lines = dict[int, Location]()
+        self.queue(proposal, solved, previous, lines)
+        self.flush()
+        return lines[proposal.track]
+
+    def queue(
+        self,
+        proposal: Proposal,
+        solved: Epoch,
+        previous: Revision | None,
+        lines: MutableMapping[int, Location],
+    ) -> None:
+        """Do as `write` at the next `flush`, which then puts the line in `lines`, under its track.
+
+        Until then the view lacks it. So nothing else may be written, nor queued if it `may_change` that.
+        """
+        ids, fix, old = proposal.report_ids, usable(proposal.fix), previous.location if previous else None
+        if proposal.fix and not fix and previous and previous.report_ids == ids:
+            lines[proposal.track] = previous.location
+            return
+        if solved is not self._solved:
+            self.flush()
+            self._solved = solved
+        # Only another calibration can answer the doubts that an earlier line was widened for.
+        is_wide = bool(old and old.unconfirmed and is_widened(old) and old.solved_epoch == solved.number)
+        if self._reasons.get(solved.region_names[proposal.region]) == RegionReason.UNLOCATED:
+            is_wide |= rests_on_doubted_map(ids, previous, self.labels, self.lost_sounds.arrays)
+        kin: Kin = ()
+        if proposal.kin_ids:
+            kin = [(each.location, count) for each, count in self._published.owning(proposal.kin_ids)]
         proposal = with_site_kind(proposal, old, solved, self.labels)
-        event = old.event if old else make_id("e", cursor)
+        self._queued[proposal.track] = Wanted(proposal, fix, previous, is_wide, kin, self.now_s), lines
+        self._queued_ids.update(ids, previous.report_ids if previous else ())
+
+    def may_change(self, proposal: Proposal, own: Revision | None) -> bool:
+        """Return whether the queued lines bear on a proposal, whose track's event the view has as `own`."""
+        ids = self._queued_ids
+        return proposal.track in self._queued or not (
+            ids.isdisjoint(proposal.report_ids)
+            and ids.isdisjoint(proposal.kin_ids)
+            and not (own and own.report_ids[0] in ids)
+        )
+
+    def flush(self) -> None:
+        """Add the queued lines to the draft."""
+        if not self._queued:
+            return
+        wanted, notes = zip(*self._queued.values(), strict=True)
+        self._queued.clear()
+        self._queued_ids.clear()
+        reports = self.labels.expect([each.proposal.report_ids for each in wanted])
+        labels, start, cursor = self.labels.numbered(reports), 0, self._next_cursor()
+        view = self._solved, self._kinds, self._spans, self._published.incidents
+        drafts = Drafts(wanted, reports, cursor, *view)
+        for row, (each, found, lines) in enumerate(zip(wanted, drafts, notes, strict=True)):
+            stop = start + LABEL_BYTES * len(each.proposal.report_ids)
+            revision, is_open = self._record(each, found, cursor + row, labels[start:stop])
+            lines[each.proposal.track], start = revision.location, stop
+            if is_open and _is_wide(revision.location):
+                self._note_wide(revision, drafts.onsets(row))
+
+    def _record(
+        self, wanted: Wanted, found: tuple[Any, ...], cursor: int, labels: bytes
+    ) -> tuple[Revision, bool]:
+        """Add one line of some `Drafts` to the draft. Return it, and its `Bounds.is_open`."""
+        (
+            time_s, x_m, y_m, z_m, lat, lon, major_m, minor_m, azimuth_deg, earliest_s, latest_s, is_open,
+            assumes_steady_link, confidence, source_db, incident, has_stayed, other, silence_s, span_s,
+        ) = found  # fmt: skip
+        proposal, fix, previous, is_wide, _, now_s = wanted
+        old, solved, ids = previous.location if previous else None, self._solved, proposal.report_ids
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
-        kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), usable(proposal.fix)
-        if is_absurd := proposal.fix and not fix:
-            if previous and previous.report_ids == proposal.report_ids:
-                return previous.location
-            proposal = replace(proposal, fix=None)
-        x_m = y_m = z_m = lat = lon = ellipse = box_m = box = None
-        delayed = True
-        if fix is None:
-            box_m, box = region_boxes(solved).get(proposal.region, (None, None))
-        else:
-            # Rounding to a whole number is five times as quick as to decimals, and never gives -0.0.
-            x_m, y_m, z_m = round(fix.x_m * 100) / 100, round(fix.y_m * 100) / 100, round(fix.z_m * 100) / 100
-            lat, lon, north_deg = geolocate(frame, fix.x_m, fix.y_m)
-            ellipse = Ellipse.from_covariance(*fix.covariance_m2, north_deg)
+        event, ellipse, box_m, box = old.event if old else make_id("e", cursor), None, None, None
+        if fix:
             if old and old.status == "located":
                 late = old.delayed or self._proves_late(old, time_s)
             else:
-                late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
-            delayed = bool(late) or region in self.degraded
-        ids, reason = proposal.report_ids, self._reasons.get(region)
-        # Only another calibration can answer the doubts that an earlier line was widened for.
-        is_wide = bool(old and is_widened(old) and old.solved_epoch == solved.number)
-        if reason == RegionReason.UNLOCATED:
-            is_wide |= rests_on_doubted_map(ids, previous, self.labels, self.lost_sounds.arrays)
-        if ellipse and is_wide:
-            ellipse = widened_to_earshot(ellipse)
+                late = self.outages.may_precede(proposal, solved, now_s - PROMISE_S)
+            ellipse, name = Ellipse(major_m, minor_m, azimuth_deg), make_id("i", incident)
+        else:
+            late, name, x_m, y_m, z_m = True, old.incident if old else None, None, None, None
+            box_m, box = region_boxes(solved).get(proposal.region, (None, None))
+            if proposal.fix:
+                proposal, name = replace(proposal, fix=None), name or make_id("i", cursor)
         is_doubted = fix and (
             frame.ties_unchecked
             or is_wide
-            or reason in _DOUBTING_REASONS
+            or self._reasons.get(region) in _DOUBTING_REASONS
             or (frame.is_surveyed and solved.doubts_ties(self.labels.local_arrays(ids)))
         )
+        is_tied = fix and frame.origin_lat_lon
         location = Location(
             event=event,
             revision=self._next_revision(old),
             epoch=self.epoch,
             solved_epoch=solved.number if fix else None,
             status="located" if fix else "delayed",
-            delayed=delayed,
-            kind=kind,
-            incident=old.incident if old and not fix else None,
+            delayed=bool(late) or region in self.degraded,
+            kind=self._kinds[proposal.kind],
             sort=SORT_NAMES[proposal.sort],
+            incident=name,
             time=time_s,
-            published=self.now_s,
+            time_earliest=earliest_s,
+            time_latest=latest_s,
+            steady_link_assumed=True if assumes_steady_link else None,
+            published=now_s,
             frame=frame.name,
             region=region,
             x=x_m,
@@ -176,47 +232,42 @@ class FeedWriter:
             z=z_m,
             z_unsure=(fix is not None and frame.z_unsure) or None,
             unconfirmed=True if is_doubted else None,
-            lat=lat,
-            lon=lon,
+            confidence=confidence,
+            source_db=source_db or None,
+            lat=lat if is_tied else None,
+            lon=lon if is_tied else None,
             ellipse=ellipse,
             region_bbox_m=box_m,
             region_bbox=box,
-            heard_by=len(proposal.report_ids),
+            heard_by=len(ids),
             cursor=str(cursor),
         )
-        revision = Revision(location, ids, self.labels.labelled(ids))
-        if fix is not None:
-            owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
-            name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
-            force_setattr(location, "incident", name or make_id("i", cursor))
-        elif is_absurd and not location.incident:
-            force_setattr(location, "incident", make_id("i", cursor))
-        force_setattr(location, "may_be", self.doubts.of_located(proposal, revision, old, solved))
-        if fix and location.sort is None and self.repeats.may_repeat(revision, old, frame.by_receipts):
-            force_setattr(location, "may_repeat", True)
-        if self._undated and solved is not self._undated[0][2]:
-            self._date()
+        revision = Revision(location, ids, labels)
+        if may_be := self.doubts.of_located(proposal, revision, old, solved, has_stayed):
+            force_setattr(location, "may_be", may_be)
+            force_setattr(location, "confidence", min(confidence, MOST_CONFIDENCE.get(may_be, 1.0)))
+        if fix and location.sort is None:
+            beside = Beside(make_id("e", other), silence_s, span_s) if other else None
+            if self.repeats.may_repeat(revision, old, beside, frame.by_receipts):
+                force_setattr(location, "may_repeat", True)
         self._published.record(revision)
-        self._undated.append((proposal, revision, solved))
-        return location
+        return revision, is_open
 
     def narrow(self, standing: Revision, onsets: Onsets, bounds: Bounds) -> None:
         """Publish one of the `wide` lines again, with other bounds on its time."""
         revision = self._amend(standing, time_earliest=bounds.earliest_s, time_latest=bounds.latest_s)
-        if _is_wide(revision.location, bounds):
+        if bounds.is_open and _is_wide(revision.location):
             self._note_wide(revision, onsets)
 
     def widen(self, standing: Revision) -> None:
         """Publish a located line again, as known only to be within earshot of its position."""
         if (ellipse := standing.location.ellipse) and not is_widened(standing.location):
-            self._date()
             self._amend(standing, ellipse=widened_to_earshot(ellipse), unconfirmed=True)
 
     def write_unlocated(self, sound: Unlocated, previous: Revision | None, incident: str | None) -> None:
         """Publish a `delayed` line that belongs to no frame. With no `incident`, it begins one."""
-        self._date()
         cursor = self._next_cursor()
-        old, time_s = previous.location if previous else None, round(sound.time_s, 4)
+        old, time_s = previous.location if previous else None, round(sound.time_s, TIME_DECIMALS)
         reports = self.labels.reports(sound.report_ids)
         bounds = Onsets(time_s, sound.time_doubt_s, reports, np.full(len(reports), time_s)).bounds(
             self._spans
@@ -246,14 +297,12 @@ class FeedWriter:
 
     def free(self, standing: Revision, kept_ids: list[int]) -> None:
         """Publish a `delayed` line again, with only some of its reports."""
-        self._date()
         self._amend(
             Revision(standing.location, kept_ids, self.labels.labelled(kept_ids)), heard_by=len(kept_ids)
         )
 
     def doubt(self, later: Later, epoch: Epoch) -> None:
         """Publish some lines again, with a doubt that has only since arisen."""
-        self._date()
         for each in self.doubts.lines_lacking(later, epoch):
             may_repeat = each.location.may_repeat or later.may_be == MayBe.ECHO or None
             confidence = each.location.confidence and min(
@@ -286,7 +335,6 @@ class FeedWriter:
         self.retract(copy, merged_into=kept.location.event)
         is_sure = not copy.location.may_repeat and kept.location.may_be != MayBe.ECHO
         if kept.location.may_repeat and is_sure and self.doubts.may_revise(kept, epoch):
-            self._date()
             self._amend(kept, may_repeat=None)
 
     def _proves_late(self, old: Location, time_s: float) -> bool:
@@ -305,9 +353,11 @@ class FeedWriter:
             old, revision=number, epoch=self.epoch, published=self.now_s, cursor=cursor, **changes
         )
         self._published.record(revision := Revision(location, standing.report_ids, standing.labels))
+        self._published.incidents.learn(location, is_draft=True)
         return revision
 
     def _next_cursor(self) -> int:
+        assert not self._queued, "a line was written before those that are queued"
         return self._published.cursor + len(self._published.draft) + 1
 
     def _next_revision(self, old: Location | None) -> int:
@@ -315,25 +365,6 @@ class FeedWriter:
             return 1
         from_before_restore = int(old.cursor) <= self._head.floor_cursor
         return max(old.revision, self._head.revision_floor if from_before_restore else 0) + 1
-
-    def _date(self) -> None:
-        """Complete the undated lines. That is done in place, since `Published` has them already."""
-        if not (undated := self._undated):
-            return
-        self._undated, sounds = [], [(proposal, line.location.ellipse) for proposal, line, _ in undated]
-        reports = self.labels.reports([each for proposal, _ in sounds for each in proposal.report_ids])
-        dated = Dated(sounds, reports, undated[0][2], self._spans)
-        for row, ((_, line, _), bounds) in enumerate(zip(undated, dated.bounds, strict=True)):
-            force_setattr(line.location, "time_earliest", bounds.earliest_s)
-            force_setattr(line.location, "time_latest", bounds.latest_s)
-            force_setattr(line.location, "steady_link_assumed", bounds.assumes_steady_link or None)
-            confidence, source_db = dated.plausibilities[row]
-            if may_be := line.location.may_be:
-                confidence = min(confidence, MOST_CONFIDENCE.get(may_be, 1.0))
-            force_setattr(line.location, "confidence", confidence)
-            force_setattr(line.location, "source_db", source_db)
-            if _is_wide(line.location, bounds):
-                self._note_wide(line, dated.onsets(row))
 
     def _named(self, lines: list[Revision]) -> list[Revision]:
         """Return copies that have `reports`. The view keeps none, since they are most of a line's memory."""
@@ -349,11 +380,11 @@ class FeedWriter:
         ]
 
     def _note_wide(self, revision: Revision, onsets: Onsets) -> None:
-        self._wide.pop(revision.report_ids[0], None)
-        self._wide[revision.report_ids[0]] = revision, onsets
-        if len(self._wide) > _MOST_WIDE:
-            del self._wide[next(iter(self._wide))]
+        self.wide.pop(revision.report_ids[0], None)
+        self.wide[revision.report_ids[0]] = revision, onsets
+        if len(self.wide) > _MOST_WIDE:
+            del self.wide[next(iter(self.wide))]
 
 
-def _is_wide(line: Location, bounds: Bounds) -> bool:
-    return bounds.is_open and bounds.latest_s - bounds.earliest_s > _WIDE_S and line.status == "located"
+def _is_wide(line: Location) -> bool:
+    return line.status == "located" and (line.time_latest or 0.0) - (line.time_earliest or 0.0) > _WIDE_S

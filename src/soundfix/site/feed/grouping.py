@@ -16,12 +16,12 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.proposal import Sort
 from soundfix.locate.sustained.lines import SAW_STAY_S
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.ids import make_id, number_of
+from soundfix.model.ids import number_of
 from soundfix.model.jit import brief
 from soundfix.model.location import Location
-from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.site.feed.places import (
     APART_Q,
     KINDS,
@@ -31,6 +31,7 @@ from soundfix.site.feed.places import (
     SAW_KIND,
     SHOT_KIND,
     SLACK_M,
+    alerts,
     apart_m,
     is_apart,
     is_beside,
@@ -66,7 +67,11 @@ _VEHICLE_MPS, _UNHEARD_S = 15.0, 30.0
 _TOGETHER_S = 4.5
 _LEAST_STAYING_LINES = 3  # A vehicle that passes one spot twice has not stayed there.
 _MOST_UNLEARNT = 256  # So many lines are learnt in a fraction of a millisecond.
-_NO_INCIDENT = 0
+NO_INCIDENT = 0
+NO_KIND = -1
+"""It is the earlier kind of an event that has had no line."""
+_BANG, _MOVING = int(Sort.BANG), int(Sort.MOVING)
+_NO_PLACES = np.zeros(0, PLACE)
 # NumPy takes five times as long to make a row from a tuple. The last code pads the row to its full size.
 _pack_place = struct.Struct("".join(PLACE[name].char for name in PLACE.names or ()) + "0q").pack
 
@@ -85,53 +90,37 @@ class Beside(NamedTuple):
 
 
 class Incidents:
-    """Ask it to `choose` before a located line is written, and let it `learn` of every line."""
+    """Ask it to `choose` for the lines of proposals, and let it `learn` of all other lines."""
 
     def __init__(self) -> None:
         self._spots = Spots.empty()
-        self._words: dict[str | None, int] = defaultdict(itertools.count(len(KINDS)).__next__)
-        self._words.update((kind, number) for number, kind in enumerate(KINDS))
+        self.words: dict[str | None, int] = defaultdict(itertools.count(len(KINDS)).__next__)
+        """It gives each kind and each frame a number."""
+        self.words.update((kind, number) for number, kind in enumerate(KINDS))
         self._unlearnt: list[bytes] = []
         """`PLACE` rows. A call of compiled code costs more than its work, so they go with the next call."""
-        self._drafted: list[bytes] = []
+        self._drafted: list[bytes | bytearray] = []
         """The same for the lines that the ledger has yet to judge."""
 
-    def choose(self, line: Location, old: Location | None, kin: Kin) -> str | None:
-        """Return the incident of a line that revises `old`, if any, or None if it begins one."""
-        asked = [self._place_of(line)]
-        if kin:
-            asked += (self._place_of(event) for event, shared in kin if shared >= LEAST_KIN and event.ellipse)
-        own, was_unplaced = old.incident if old else None, old is not None and old.ellipse is None
-        own_number = number_of(own) if own else _NO_INCIDENT
-        if old and old.kind != line.kind and (line.kind in ALERT_KINDS or old.kind not in ALERT_KINDS):
-            # It joins any incident of its new kind. Failing one, it leaves its own only if others are in it.
-            number = self._ask(asked)
-            if not number and _is_alone(
-                *self._spots, own_number, self._words[line.frame], number_of(line.event)
-            ):
-                number = own_number
-        else:
-            number = self._ask(asked, own_number, was_unplaced)
-        return own if number == own_number else make_id("i", number) if number else None
-
-    def beside(self, line: Location) -> Beside | None:
-        """Return None if a line is alone in its incident. Call it straight after `choose`."""
-        assert line.incident is not None
-        event, incident = number_of(line.event), number_of(line.incident)
-        if event == incident:
-            return None
-        other, *times_s = _beside(*self._spots, incident, self._words[line.frame], event, line.time or 0.0)
-        return Beside(make_id("e", other), *times_s) if other != event else None
-
-    def has_stayed(self, line: Location) -> bool:
-        """Return whether a saw's incident was heard at its spot long before. Call it after `choose`."""
-        return _has_stayed(*self._spots, np.frombuffer(bytearray(self._place_of(line)), PLACE))
+    def choose(self, lines: Table, kins: Sequence[Kin]) -> None:
+        """Give each located one of some new `LINE` rows its incident and what that holds, and learn of it."""
+        kin, kin_stops = list[bytes](), []
+        for some in kins:
+            if some:
+                kin += (
+                    self._place_of(event) for event, count in some if count >= LEAST_KIN and event.ellipse
+                )
+            kin_stops.append(len(kin))
+        drafted, known = bytearray(PLACE.itemsize * len(lines)), self._take_unlearnt(len(lines))
+        places, kin_places = np.frombuffer(drafted, PLACE), _table(kin)
+        _learn_and_choose(*self._spots, known, lines, kin_places, np.array(kin_stops, np.int64), places)
+        self._drafted.append(drafted)
 
     def awaits_engine(self, frame: str, x_m: float, y_m: float, time_s: float) -> bool:
         """Return whether an engine fell silent near this spot, shortly before this time."""
-        self._ask([])
+        self._catch_up()
         asked = np.zeros(1, PLACE)
-        asked[["frame", "x_m", "y_m", "time_s"]] = self._words[frame], x_m, y_m, time_s
+        asked[["frame", "x_m", "y_m", "time_s"]] = self.words[frame], x_m, y_m, time_s
         return _awaits_engine(self._spots, asked)
 
     def learn(self, line: Location, *, is_draft: bool = False) -> None:
@@ -141,7 +130,7 @@ class Incidents:
             if is_draft:
                 self._drafted.append(place)
             if len(self._unlearnt) == _MOST_UNLEARNT:
-                self._ask([])
+                self._catch_up()
 
     def settle(self, seen: int, cursors: list[int] | None) -> None:
         """Take `Verdict.cursors` for a draft that followed the cursor `seen`, or None if its numbers hold.
@@ -150,31 +139,35 @@ class Incidents:
         """
         drafted, self._drafted = self._drafted, []
         if cursors:
-            self._ask([])
-            renumber(*self._spots, np.frombuffer(bytearray().join(drafted), PLACE), seen, np.array(cursors))
+            self._catch_up()
+            renumber(*self._spots, _table(drafted), seen, np.array(cursors))
 
     def sweep(self) -> None:
         """Forget the incidents that no line has touched since the sweep before this one."""
-        self._ask([])
+        self._catch_up()
         spots = self._spots
         self._spots = spots.only(spots.rows["touched"], int(spots.size[0]) + _MOST_UNLEARNT)
         self._spots.rows["touched"][: self._spots.size[0]] = False
 
-    def _ask(self, asked: list[bytes], own: int = _NO_INCIDENT, was_unplaced: bool = False) -> int:
+    def _catch_up(self) -> None:
+        if len(places := self._take_unlearnt(0)):
+            _learn_each(*self._spots, places)
+
+    def _take_unlearnt(self, num_more: int) -> Table:
+        """Return the places that wait, and make room for their spots and for so many more."""
         spots, unlearnt, self._unlearnt = self._spots, self._unlearnt, []
-        if (size := spots.size.item()) + len(unlearnt) > len(spots.rows):
-            spots = self._spots = spots.only(np.ones(size, np.bool_), size + _MOST_UNLEARNT)
-        places = np.frombuffer(bytearray().join(unlearnt + asked), PLACE)
-        return _learn_and_choose(*spots, places, len(unlearnt), own, was_unplaced)
+        if (size := spots.size.item()) + (count := len(unlearnt) + num_more) > len(spots.rows):
+            self._spots = spots.only(np.ones(size, np.bool_), size + max(count, _MOST_UNLEARNT))
+        return _table(unlearnt)
 
     def _place_of(self, line: Location) -> bytes:
         ellipse, is_run = line.ellipse, line.sort is not None
         assert ellipse is not None
         return _pack_place(
             number_of(line.event),
-            number_of(line.incident) if line.incident else _NO_INCIDENT,
-            self._words[line.kind],
-            self._words[line.frame],
+            number_of(line.incident) if line.incident else NO_INCIDENT,
+            self.words[line.kind],
+            self.words[line.frame],
             line.time,
             line.x,
             line.y,
@@ -183,24 +176,81 @@ class Incidents:
             ellipse.azimuth_deg,
             is_run,
             line.sort == "moving",
-            not is_run and (line.heard_by or 0) <= _FEW_REPORTS,
+            _is_rough(is_run, line.heard_by or 0),
         )
+
+
+def warm_up_learning() -> None:
+    """Compile, or load from the cache, the code that learns of other writers' lines."""
+    _learn_each(*Spots.empty(), _NO_PLACES)
+
+
+def _table(places: Sequence[bytes | bytearray]) -> Table:
+    return np.frombuffer(bytearray().join(places), PLACE) if places else _NO_PLACES
+
+
+@kernel
+def _is_rough(is_run: bool, num_reports: int) -> bool:
+    return not is_run and num_reports <= _FEW_REPORTS
+
+
+@brief
+def _learn_each(rows: Table, chains: Ints, size: Ints, places: Table) -> None:
+    for place in places:
+        learn(Spots(rows, chains, size), place)
 
 
 @brief
 def _learn_and_choose(
-    rows: Table, chains: Ints, size: Ints, places: Table, num_learnt: int, own: int, was_unplaced: bool
-) -> int:
-    """Learn the first of some places. Return the incident of the next, if there is one. The rest are its kin.
+    rows: Table, chains: Ints, size: Ints, known: Table, lines: Table, kin: Table, stops: Ints, places: Table
+) -> None:
+    """Learn the `known` places, and then do `Incidents.choose`. It fills in the located lines' `places`.
 
-    `own` is its event's incident so far, and `was_unplaced` says that the event had no position.
+    `kin` has the places of one line's kin after another's, which end at these `stops`.
     """
-    spots = Spots(rows, chains, size)
-    for row in range(num_learnt):
-        learn(spots, places[row])
-    if num_learnt == len(places):
-        return _NO_INCIDENT
-    place, kin = places[num_learnt], places[num_learnt + 1 :]
+    _learn_each(rows, chains, size, known)
+    spots, near = Spots(rows, chains, size), np.empty(size[0] + len(lines), np.int64)
+    for row in range(len(lines)):
+        line, place = lines[row], places[row]
+        if np.isnan(line["exact_m"][0]):
+            continue
+        _fill(place, line, line["stop"] - (lines[row - 1]["stop"] if row else 0))
+        incident = _choose(spots, place, kin[stops[row - 1] if row else 0 : stops[row]], line, near)
+        place["incident"] = line["incident"] = incident or line["cursor"]
+        at = find(spots, place["incident"], place["frame"])
+        if at != NO_SPOT:
+            line["has_stayed"] = place["kind"] == SAW_KIND and _has_stayed(rows[at], place)
+            if place["event"] != place["incident"]:
+                line["beside"], line["silence_s"], line["span_s"] = _beside(rows[at], place)
+        learn(spots, place)
+
+
+@kernel
+def _fill(place: Record, line: Record, num_reports: int) -> None:
+    place["event"], place["kind"], place["frame"] = line["event"], line["kind_word"], line["frame_word"]
+    place["time_s"], place["x_m"], place["y_m"] = line["time_s"], line["x_m"], line["y_m"]
+    place["semi_major_m"], place["semi_minor_m"] = line["semi_major_m"], line["semi_minor_m"]
+    place["azimuth_deg"] = line["azimuth_deg"]
+    place["is_run"], place["is_moving"] = line["sort"] != _BANG, line["sort"] == _MOVING
+    place["is_rough"] = _is_rough(place["is_run"], num_reports)
+
+
+@kernel
+def _choose(spots: Spots, place: Record, kin: Table, line: Record, near: Ints) -> int:
+    """Return a line's incident, or NO_INCIDENT if it begins one. `near` is room for the rows of all spots."""
+    own, old_kind = int(line["old_incident"]), line["old_kind_word"]
+    is_changed = old_kind != NO_KIND and old_kind != place["kind"]
+    if not (is_changed and (alerts(place["kind"]) or not alerts(old_kind))):
+        return _find(spots, place, kin, own, line["was_unplaced"] != 0, near)
+    # It joins any incident of its new kind. Failing one, it leaves its own only if others are in it.
+    incident = _find(spots, place, kin, NO_INCIDENT, False, near)
+    return own if not incident and _is_alone(spots, own, place) else incident
+
+
+@kernel
+def _find(spots: Spots, place: Record, kin: Table, own: int, was_unplaced: bool, near: Ints) -> int:
+    """`own` is its event's incident so far, and `was_unplaced` says that the event had no position."""
+    rows = spots.rows
     # An incident that was begun with no position is where the first of its events proves to be.
     at = find(spots, own, place["frame"])
     if own and (at == NO_SPOT or not (was_unplaced or _has_left(place, rows[at]["place"]))):
@@ -209,7 +259,7 @@ def _learn_and_choose(
     at = find(spots, incident, place["frame"])
     if incident and (at == NO_SPOT or not _is_second_run(rows[at], place, kin)):
         return incident
-    near, incident = np.empty(size[0], np.int64), _NO_INCIDENT
+    incident = NO_INCIDENT
     if not is_engine(place):
         incident = _find_bang(spots, place, near) or _find_same_shot(spots, place, near)
     if not incident and (is_engine(place) or is_nameless(place)):
@@ -217,33 +267,33 @@ def _learn_and_choose(
     return incident
 
 
-@brief
-def _beside(
-    rows: Table, chains: Ints, size: Ints, incident: int, frame: int, event: int, time_s: float
-) -> tuple[int, float, float]:
-    """Return the fields of `Beside`, with the line's own event if there is no other."""
-    at = find(Spots(rows, chains, size), incident, frame)
+@kernel
+def _beside(spot: Record, place: Record) -> tuple[int, float, float]:
+    """Return the fields of `Beside`, with 0 for the first if there is no other event."""
+    other = spot["first"] if spot["place"]["event"] == place["event"] else spot["place"]
+    span_s = spot["last_s"] - spot["first"]["time_s"]
+    return (
+        int(other["event"]) * (other["event"] != place["event"]),
+        silence_s(spot, place["time_s"]),
+        float(span_s),
+    )
+
+
+@kernel
+def _is_alone(spots: Spots, incident: int, place: Record) -> bool:
+    """Return whether an incident is known to have had no other located event than this place's."""
+    at = find(spots, incident, place["frame"])
     if at == NO_SPOT:
-        return event, 0.0, 0.0
-    spot = rows[at]
-    other = spot["first"] if spot["place"]["event"] == event else spot["place"]
-    return int(other["event"]), silence_s(spot, time_s), float(spot["last_s"] - spot["first"]["time_s"])
+        return True
+    return bool(spots.rows[at]["first"]["event"] == place["event"] and not spots.rows[at]["has_several"])
 
 
-@brief
-def _is_alone(rows: Table, chains: Ints, size: Ints, incident: int, frame: int, event: int) -> bool:
-    """Return whether an incident is known to have had no other located event."""
-    at = find(Spots(rows, chains, size), incident, frame)
-    return at == NO_SPOT or bool(rows[at]["first"]["event"] == event and not rows[at]["has_several"])
-
-
-@brief
-def _has_stayed(rows: Table, chains: Ints, size: Ints, places: Table) -> bool:
-    place = places[0]
-    at = find(Spots(rows, chains, size), place["incident"], place["frame"])
-    if at == NO_SPOT or rows[at]["place"]["is_moving"] or rows[at]["num_engine_lines"] < _LEAST_STAYING_LINES:
+@kernel
+def _has_stayed(spot: Record, place: Record) -> bool:
+    """Return whether a saw's incident was heard at its spot long before."""
+    if spot["place"]["is_moving"] or spot["num_engine_lines"] < _LEAST_STAYING_LINES:
         return False
-    for known in (rows[at]["first"], rows[at]["place"]):
+    for known in (spot["first"], spot["place"]):
         is_sharp = max(known["semi_major_m"], place["semi_major_m"]) <= _MAX_APART_M
         is_earlier = known["kind"] == SAW_KIND and place["time_s"] - known["time_s"] >= SAW_STAY_S
         if is_sharp and is_earlier and misfit(place, known, 0.0)[0] <= SAME_Q:
@@ -292,8 +342,8 @@ def _is_second_run(spot: Record, place: Record, kin: Table) -> bool:
 
 @kernel
 def _find_bang(spots: Spots, place: Record, near: Ints) -> int:
-    """Return the nearest incident of such bangs. Here and below, `near` is room for the rows of all spots."""
-    nearest, nearest_m = _NO_INCIDENT, _MAX_APART_M
+    """Return the nearest incident of such bangs."""
+    nearest, nearest_m = NO_INCIDENT, _MAX_APART_M
     for each in range(around(spots, place, _MAX_APART_M, near)):
         spot = spots.rows[near[each]]
         known = spot["place"]
@@ -315,23 +365,23 @@ def _find_same_shot(spots: Spots, place: Record, near: Ints) -> int:
     It must be the only one that was lately heard near by, since on busy ground shots coincide by chance.
     """
     if place["kind"] != SHOT_KIND or place["semi_major_m"] < VAGUE_CLOCKS_M:
-        return _NO_INCIDENT
+        return NO_INCIDENT
     num_heard = at = 0
     for each in range(around(spots, place, _REMAINS_M, near)):
         if silence_s(spots.rows[near[each]], place["time_s"]) <= _GAP_S:
             num_heard, at = num_heard + 1, near[each]
     if num_heard != 1:
-        return _NO_INCIDENT
+        return NO_INCIDENT
     known = spots.rows[at]["place"]
     vague = known["kind"] == SHOT_KIND and known["semi_major_m"] >= VAGUE_CLOCKS_M
     together = silence_s(spots.rows[at], place["time_s"]) <= _REMAINS_S
-    return int(known["incident"]) if vague and together and not is_apart(place, known) else _NO_INCIDENT
+    return int(known["incident"]) if vague and together and not is_apart(place, known) else NO_INCIDENT
 
 
 @kernel
 def _find_engine(spots: Spots, place: Record, kin: Table, near: Ints) -> int:
     """Return the incident under which an engine's line is likeliest, of those that could make it."""
-    best, best_density = _NO_INCIDENT, 0.0
+    best, best_density = NO_INCIDENT, 0.0
     for each in range(around(spots, place, _MAX_VAGUE_M, near)):
         spot = spots.rows[near[each]]
         if may_share_source(spot["place"], place):
@@ -403,4 +453,4 @@ def _carried_on(place: Record, kin: Table) -> int:
         other = kin[row]
         if other["frame"] != place["frame"] or not (is_apart(place, other) or is_beside(place, other)):
             return int(other["incident"])
-    return _NO_INCIDENT
+    return NO_INCIDENT

@@ -6,6 +6,7 @@ import numpy as np
 
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.location import SIGMAS_95
+from soundfix.site.feed.incidents import ALERT_KINDS
 
 PLACE = np.dtype(
     [
@@ -31,6 +32,7 @@ SAW = "chainsaw"
 SHOT = "gunshot"
 KINDS = (SAW, "other", SHOT)
 SAW_KIND, UNNAMED_KIND, SHOT_KIND = range(len(KINDS))
+_ALERT_WORDS = tuple(map(KINDS.index, ALERT_KINDS))
 # A sawyer walks round a tree, so events this much farther apart than their ellipses are still one.
 SLACK_M = 15.0
 # In squared sigmas of both ellipses: two lines of one engine are within the first, and hardly ever past the
@@ -42,6 +44,12 @@ _FASTEST_MPS = 25.0  # on a forest track
 # A sawyer keeps to one tree for a while. So lines of still runs that are within this time, but past this
 # distance and these squared sigmas, are of two saws. Joined, the second would have two incidents in turn.
 _SIDE_BY_SIDE_S, _BESIDE_M, _BESIDE_Q = 30.0, 80.0, 6.0
+
+
+@kernel
+def alerts(kind: int) -> bool:
+    """Return whether a word is among the `ALERT_KINDS`."""
+    return kind in _ALERT_WORDS
 
 
 @kernel

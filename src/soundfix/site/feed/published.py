@@ -168,13 +168,15 @@ class Published:
         return self._first_lines.read_s(event, self._stored_cursor)
 
     def record(self, revision: Revision) -> None:
-        """Add a line to the draft. Its reports must be free, or already its event's."""
+        """Add a line to the draft. Its reports must be free, or already its event's.
+
+        The writer sees to it that the `incidents` learn of the line.
+        """
         new_ids = self._make_way(old := self.events.get(revision.location.event), revision)
         assert self.owners.keys().isdisjoint(new_ids), "a report is in two live events"
         self.draft.append(revision)
         self.replaced.append(old)
         self._keep(revision, new_ids)
-        self.incidents.learn(revision.location, is_draft=True)
 
     def follow(self, sent: Sequence[Batch] = ()) -> Taken | None:
         """Catch up with the committed feed. Any draft has been `sent`, and that waits for its verdicts."""

@@ -21,7 +21,7 @@ from soundfix.feed.history import Revision
 from soundfix.locate.clutter.retriggers import LONGEST_GAP_S
 from soundfix.model.location import Location, MayBe
 from soundfix.site.dating.link_lags import LONGEST_FALL_S
-from soundfix.site.feed.grouping import VAGUE_CLOCKS_M
+from soundfix.site.feed.grouping import VAGUE_CLOCKS_M, Beside
 from soundfix.site.feed.places import SHOT
 from soundfix.site.feed.published import Published
 from soundfix.site.storage.labels import Labels
@@ -67,18 +67,18 @@ class Repeats:
         """Whether `take_copies` will have something once time has passed."""
         return bool(self._copies)
 
-    def may_repeat(self, new: Revision, old: Location | None, is_quiet: bool) -> bool:
-        """Return whether to mark a line that revises `old`, if any."""
-        is_marked = self._repeats_incident(new, old) or new.location.may_be == MayBe.ECHO
+    def may_repeat(self, new: Revision, old: Location | None, beside: Beside | None, is_quiet: bool) -> bool:
+        """Return whether to mark a line that revises `old`, if any. With no `beside`, it is alone."""
+        is_marked = self._repeats_incident(new, old, beside) or new.location.may_be == MayBe.ECHO
         return is_marked or (is_quiet and new.location.kind == SHOT and self._may_be_retriggers(new))
 
-    def _repeats_incident(self, new: Revision, old: Location | None) -> bool:
+    def _repeats_incident(self, new: Revision, old: Location | None, beside: Beside | None) -> bool:
         """Only a first fix can gain the mark by these signs."""
         line, is_first = new.location, old is None or old.ellipse is None
         if old and not (is_first or old.may_repeat):
             return False
         is_new_shot = is_first and line.kind == SHOT
-        if not (beside := self._published.incidents.beside(line)):
+        if not beside:
             if is_new_shot:
                 self._num_first = _KEPT_SHARE * self._num_first + 1
                 self._num_second *= _KEPT_SHARE

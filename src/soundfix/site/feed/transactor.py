@@ -9,11 +9,10 @@ A writer that has long had the feed to itself does not wait. It adds a few *pipe
 which the ledger voids if anything has come between after all.
 """
 
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Sized
 from dataclasses import dataclass
-from functools import partial
 from itertools import chain
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from soundfix.feed.history import Batch, History, Verdict
 from soundfix.site.feed.published import Published, Taken
@@ -25,8 +24,11 @@ _ALONE_DRAFTS = (
 _MOST_BATCHES = 12  # A draft ends after so many, so that one which is overtaken loses only about 0.2 s.
 
 _Item = TypeVar("_Item")
-Work = Callable[[], object]
-"""It reads the view afresh each time, so doing it again is harmless."""
+Deal = tuple[Callable[..., object], tuple[Any, ...], Hashable]
+"""Some work, its arguments and its subject, if any, such as a track. A later deal on that supersedes it.
+
+Work reads the view afresh each time, so doing it again is harmless.
+"""
 
 
 @dataclass(slots=True)
@@ -48,13 +50,14 @@ class Bookmark:
 
 
 class Transactor:
-    """One leader's. Each step calls `resume`, then any number of `transact`, and then `close`."""
+    """One leader's. Each step calls `resume`, `transact_each`, any number of `transact`, and then `close`."""
 
-    def __init__(self, published: Published) -> None:
-        self._published = published
-        self._waiting: list[tuple[Work, Hashable]] = []
-        self._made: list[tuple[Work, Hashable, int]] = []
-        """For each transaction of the draft: what to do if it is void, its subject, and its end row."""
+    def __init__(self, published: Published, queued: Sized, flush: Callable[[], None]) -> None:
+        """Work may leave lines `queued`, which `flush` adds to the draft before any other work is done."""
+        self._published, self._queued, self._flush = published, queued, flush
+        self._waiting: list[Deal] = []
+        self._made: list[tuple[Deal, int]] = []
+        """For each transaction of the draft: what to do if it is void, and its end row."""
         self._sent: list[Batch] = []
         self.num_sent = 0
         """So many of the draft's lines have gone into batches."""
@@ -71,7 +74,7 @@ class Transactor:
     @property
     def joined(self) -> list[int]:
         """`Transactions.joined` for the lines that have not been sent."""
-        starts = {0, *(stop for _, _, stop in self._made)}
+        starts = {0, *(stop for _, stop in self._made)}
         assert len(self._published.draft) in starts, "a line was written outside any transaction"
         return [
             row - self.num_sent
@@ -91,27 +94,29 @@ class Transactor:
         return taken
 
     def resume(self, epoch: int) -> None:
-        """Do the work that has waited, if lines may be written by the epoch with this number."""
+        """Open, if lines may be written by this epoch. Work that has waited is done with the next deals."""
         is_awaited = self._bookmarks or self._sent_bookmarks
         most_batches = _MOST_BATCHES if self._num_alone >= _ALONE_DRAFTS and not is_awaited else 1
         self.is_open = (
             self._published.has_begun and len(self._sent) < most_batches and epoch >= self._least_epoch
         )
-        if self.is_open:
-            waiting, self._waiting = self._waiting, []
-            for work, subject in waiting:
-                self.transact(work, subject)
 
-    def transact(self, work: Work, subject: Hashable = None) -> None:
-        """Do some work as soon as lines may be written, and again until it stands.
+    def transact(self, work: Callable[[], object]) -> None:
+        """Do some work as soon as lines may be written, and again until it stands."""
+        self.transact_each([(work, (), None)])
 
-        A later deal with the same `subject`, such as a track, supersedes it.
-        """
-        if self.is_open:
-            work()
-            self._made.append((work, subject, len(self._published.draft)))
-        else:
-            self._waiting.append((work, subject))
+    def transact_each(self, deals: Iterable[Deal]) -> None:
+        """Do the same for each of some deals. Those in a row with one kind of work may share a flush."""
+        self._waiting += deals
+        if not (self.is_open and self._waiting):
+            return
+        waiting, self._waiting, last_work = self._waiting, [], None
+        for deal in waiting:
+            if (work := deal[0]) != last_work:
+                last_work, _ = work, self._flush()
+            work(*deal[1])
+            self._made.append((deal, len(self._published.draft) + len(self._queued)))
+        self._flush()
 
     def until_it_stands(self, correct: Callable[[_Item], Iterable[bool]], items: list[_Item]) -> Steps[None]:
         """Take the steps that correct each of some items, and again for those that wrote a void line.
@@ -122,8 +127,8 @@ class Transactor:
             again, bookmark = dict[int, _Item](), Bookmark(0)
             for place, item in enumerate(items):
                 for busy in chain(correct(item), [None]):
-                    if (stop := len(self._published.draft)) > (self._made[-1][2] if self._made else 0):
-                        self._made.append((partial(again.setdefault, place, item), None, stop))
+                    if (stop := len(self._published.draft)) > (self._made[-1][1] if self._made else 0):
+                        self._made.append(((again.setdefault, (place, item), None), stop))
                         bookmark = self.bookmark()
                     if busy is not None:
                         yield busy
@@ -155,13 +160,13 @@ class Transactor:
         if all(cursors := verdict.cursors):
             self._place_bookmarks()
             return
-        again, start, first_void = list[tuple[Work, Hashable]](), 0, cursors.index(0)
-        for work, subject, stop in made:
+        again, start, first_void = list[Deal](), 0, cursors.index(0)
+        for deal, stop in made:
             if start < stop and cursors[start]:
-                again = [each for each in again if subject is None or each[1] != subject]
+                again = [each for each in again if deal[2] is None or each[2] != deal[2]]
             elif stop > first_void:
                 # Work that wrote nothing may have found a void line that made it needless.
-                again.append((work, subject))
+                again.append(deal)
             start = stop
         self._waiting[:0], self._bookmarks[:0] = again, self._sent_bookmarks
         self._sent_bookmarks = []

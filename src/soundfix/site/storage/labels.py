@@ -4,11 +4,11 @@ Rows have the core's local numbers for arrays. Labels have the site's, since oth
 """
 
 from collections import deque
-from itertools import chain
+from itertools import accumulate, chain, repeat
 
 import numpy as np
 
-from soundfix.feed.history import LABEL_BYTES, History, Revision
+from soundfix.feed.history import History, Revision
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.model.report import REPORT, Roster
@@ -39,8 +39,8 @@ class Labels:
         """The reports are counted as they come, and the ring has those from the first up to the next."""
         self._marks: deque[tuple[float, int]] = deque()
         self._recalled = deque[tuple[Table, Ints]](maxlen=_KEPT_RECALLS)
-        self._expected: dict[int, tuple[list[int], bytes, list[int]]] = {}
-        """By the `id` of a list of report ids: that list, its `labelled` and its `local_arrays`."""
+        self._expected: dict[int, tuple[list[int], Ints, int]] = {}
+        """By the `id` of a list of report ids: that list, some arrays, and where its own end among those."""
 
     def extend(self, reports: Table) -> None:
         """Take the next reports, whose ids rise."""
@@ -80,29 +80,22 @@ class Labels:
             reports[lacking] = rows_of(self._history.reports_with_ids(wanted), rows)
         return reports
 
-    def expect(self, sounds: list[list[int]]) -> list[int]:
-        """Look up at once the reports of sounds that may soon have lines. Return each one's first array."""
+    def expect(self, sounds: list[list[int]]) -> Table:
+        """Return the rows of some sounds' reports, end to end, and keep their `local_arrays` at hand."""
         reports = self.reports(list(chain.from_iterable(sounds)))
-        labels, arrays, firsts, stop = self.numbered(reports), reports["array"].tolist(), [], 0
-        for ids in sounds:
-            start, stop = stop, stop + len(ids)
-            self._expected[id(ids)] = (
-                ids,
-                labels[start * LABEL_BYTES : stop * LABEL_BYTES],
-                arrays[start:stop],
-            )
-            firsts.append(arrays[start])
-        return firsts
+        stops = accumulate(map(len, sounds))
+        self._expected.update(zip(map(id, sounds), zip(sounds, repeat(reports["array"]), stops), strict=True))
+        return reports
 
     def labelled(self, report_ids: list[int]) -> bytes:
         """Return the `Revision.labels` of these reports."""
-        known = self._expected.get(id(report_ids))
-        return known[1] if known else self.numbered(self.reports(report_ids))
+        return self.numbered(self.reports(report_ids))
 
     def local_arrays(self, report_ids: list[int]) -> list[int]:
         """Return the local number for the array of each of these reports."""
-        known = self._expected.get(id(report_ids))
-        return known[2] if known else self.reports(report_ids)["array"].tolist()
+        if known := self._expected.get(id(report_ids)):
+            return known[1][known[2] - len(report_ids) : known[2]].tolist()  # type: ignore[no-any-return]
+        return self.reports(report_ids)["array"].tolist()  # type: ignore[no-any-return]
 
     def arrays(self, report_ids: list[int]) -> Ints:
         """Return the site's number for the array of each of these reports."""
