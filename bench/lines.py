@@ -125,12 +125,11 @@ def foreign_steps(cursor, now_s):
 def report(reports, roster, calibration, step_s, overtaken):
     warm_up()
     gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)  # as in the core's process
-    date = timing("leader: date and label")(FeedWriter._date)
     with (
         tempfile.TemporaryDirectory() as folder,
         mock.patch.object(Leader, "publish", timing("leader: arbitrate")(Leader.publish)),
-        mock.patch.object(FeedWriter, "finish", timing("leader: date and label")(FeedWriter.finish)),
-        mock.patch.object(FeedWriter, "_date", lambda writer: writer._undated and date(writer)),
+        mock.patch.object(FeedWriter, "finish", timing("leader: write")(FeedWriter.finish)),
+        mock.patch.object(FeedWriter, "flush", timing("leader: write")(FeedWriter.flush)),
         mock.patch.object(Leader, "begin", timing("leader: settle")(Leader.begin)),
     ):
         num_batches, size, lines = play(

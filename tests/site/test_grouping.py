@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from soundfix.locate.proposal import Fix, Proposal, Sort
 from soundfix.simulator.truth import make_world
-from soundfix.site.feed.grouping import Incidents
 from soundfix.site.feed.incidents import summarise
 from tests.support.open_bugs import open_bug
 from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
@@ -126,11 +125,12 @@ def test_a_second_saw_that_starts_beside_a_running_one_has_one_incident_from_its
 
 
 def test_an_old_line_that_is_read_again_does_not_hide_its_incident_s_place_in_a_newer_frame():
-    (line,), known = incidents(saw(1, 0))[1], Incidents()
-    newer = replace(line, event="e2", frame="f2", x=900.0, time=108.0)
-    known.learn(newer)
-    known.learn(line)
-    assert known.choose(replace(newer, event="e3", incident=None, time=116.0), None, []) == line.incident
+    (line,), desk = incidents(saw(1, 0, time_s=108.0, x_m=900.0))[1], Desk()
+    known = desk.feed_writer._published.incidents
+    known.learn(newer := replace(line, event="e8", incident="i7"))
+    known.learn(replace(newer, event="e7", frame="f0", x=0.0, time=100.0))
+    desk.run("follow", saw(2, 10, time_s=116.0, x_m=900.0))
+    assert desk.last.incident == "i7"
 
 
 @open_bug("a vehicle is awaited for only 30 s, or others would join it")

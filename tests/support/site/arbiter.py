@@ -1,7 +1,5 @@
 """An arbiter that is given scripted sounds."""
 
-from functools import partial
-
 import numpy as np
 from msgspec.structs import replace
 
@@ -58,8 +56,7 @@ class Desk:
         self.feed_writer.advance(now_s)
         (transactor := self.feed_writer.transactor).follow()
         transactor.resume(1)
-        for proposal in proposals:
-            transactor.transact(partial(getattr(self.arbiter, verb), proposal, EPOCH))
+        transactor.transact_each((getattr(self.arbiter, verb), (each, EPOCH), None) for each in proposals)
         lines, _ = self.feed_writer.finish()
         transactor.close(batch := Batch(1, self.feed_writer.now_s, lines))
         self.history.commit(batch)
