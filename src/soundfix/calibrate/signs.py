@@ -9,8 +9,10 @@ from enum import IntEnum
 import numpy as np
 
 from soundfix.calibrate.clocks.receipts.boot_habits import BootHabits
+from soundfix.locate.kernels.cache import LINE_BYTES, fetch
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled, inlined
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import widened
 
@@ -72,6 +74,7 @@ _SITE = np.dtype(
         ("usual", "f8"),  # the strays of such a span
     ]
 )
+_ARRAY_LINES, _FETCHED_AHEAD = _ARRAY.itemsize // LINE_BYTES + 1, 6
 _LATE = int(Sign.LATE)
 _CLOCK = int(Sign.CLOCK)
 _SOUND = int(Sign.SOUND)
@@ -102,6 +105,7 @@ class Signs:
 @compiled
 def _find(reports: Table, arrays: Table, site: Table, signs: Table) -> None:
     for row in range(len(reports)):
+        fetch(arrays[reports[min(row + _FETCHED_AHEAD, len(reports) - 1)]["array"]], _ARRAY_LINES)
         report, received_s = reports[row], reports[row]["received_s"]
         sign, held_s = _take_lead(report, arrays[report["array"]])
         if report["kind"] != HEARTBEAT_KIND and _take_detection(report["array"], received_s, site[0]):
@@ -110,7 +114,7 @@ def _find(reports: Table, arrays: Table, site: Table, signs: Table) -> None:
         signs[row]["made_s"] = received_s - held_s
 
 
-@compiled
+@kernel
 def _take_detection(array: int, received_s: float, site: np.void) -> bool:
     """Return whether it is a third array's within a few seconds, and they are more than the usual strays."""
     hearers, heard_s, times_s = site["hearers"], site["heard_s"], site["times_s"]
@@ -130,17 +134,18 @@ def _take_detection(array: int, received_s: float, site: np.void) -> bool:
     return bool(is_third and received_s - times_s[newest - many] <= _TOGETHER_S)
 
 
-@compiled
+@kernel
 def _take_lead(report: np.void, array: np.void) -> tuple[int, float]:
     """Return what a report shows of its array's clock and radio, and how much it lags the quickest."""
     received_s, leads_s, count = report["received_s"], array["leads_s"], array["num_leads"]
     lead_s, sign = report["array_time_s"] - received_s, 0
     if np.isnan(lead_s):
         return sign, 0.0
-    leads_s -= _MOST_DRIFT * (received_s - array["received_s"])
+    for older in range(len(leads_s)):
+        leads_s[older] -= _MOST_DRIFT * (received_s - array["received_s"])
     array["received_s"] = received_s
     is_new = count == 0 or report["boot"] != array["boot"]
-    held_s = 0.0 if is_new else leads_s[:count].max() - lead_s
+    held_s = 0.0 if is_new else _extremes(leads_s, 0, count)[1] - lead_s
     if held_s > _LATE_S:
         if array["num_late"] == 0 or abs(lead_s - array["late_lead_s"]) > _LATE_S:
             array["num_late"], array["late_lead_s"], array["late_since_s"] = 0, lead_s, received_s
@@ -157,10 +162,19 @@ def _take_lead(report: np.void, array: np.void) -> tuple[int, float]:
     return sign, 0.0 if held_s < 0 else held_s
 
 
-@compiled
+@kernel
 def _has_stepped(lead_s: float, earlier_s: Floats) -> bool:
     """Return whether this lead is above all the earlier ones, or the last few are all below them."""
     if len(earlier_s) < _USUAL_LEADS:
         return False
-    last_s = max(lead_s, earlier_s[: _LOW_LEADS - 1].max())
-    return bool(lead_s > earlier_s.max() + _STEP_S or last_s < earlier_s[_LOW_LEADS - 1 :].min() - _STEP_S)
+    newest_s = _extremes(earlier_s, 0, _LOW_LEADS - 1)[1]
+    least_s, most_s = _extremes(earlier_s, _LOW_LEADS - 1, len(earlier_s))
+    return bool(lead_s > max(newest_s, most_s) + _STEP_S or max(lead_s, newest_s) < least_s - _STEP_S)
+
+
+@inlined
+def _extremes(leads_s: Floats, start: int, stop: int) -> tuple[float, float]:
+    least_s = most_s = leads_s[start]
+    for place in range(start + 1, stop):
+        least_s, most_s = min(least_s, leads_s[place]), max(most_s, leads_s[place])
+    return least_s, most_s

@@ -19,6 +19,7 @@ from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed import grouping
 from soundfix.site.feed.drafting import Drafts, Wanted
+from soundfix.site.health.deafness import warm_up_deafness
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.storage.labels import Labels
@@ -69,6 +70,7 @@ def warm_up() -> None:
     reachability = Reachability()
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))
+    warm_up_deafness()
     locator = Locator(calibration)
     locator.recalibrate(calibration)
     locator.step(reports, 0.0)

@@ -93,8 +93,8 @@ class Backlog:
             prompt := reports.compress(are_prompt)
         ):
             arrays, first = np.unique(prompt["array"], return_index=True)
-            own = self._reports[rows]
-            later = prompt[first.take(arrays.searchsorted(own["array"]), mode="clip")]
+            own = self._reports.take(rows)
+            later = prompt.take(first.take(arrays.searchsorted(own["array"]), mode="clip"))
             made_s = later["received_s"] - (later["array_time_s"] - own["array_time_s"])
             fits = (later["array"] == own["array"]) & (later["boot"] == own["boot"])
             self._made_s[rows[fits]] = np.minimum(made_s, own["received_s"])[fits]

@@ -54,7 +54,7 @@ def account_for(
     if not (is_due := is_due & ~heard["owned"] & (heard["kind"] == GUNSHOT_KIND)).any():
         return
     is_sawn = (count_saws(heard) >= _STEADY_REPORTS) | heard["owned"] & (heard["kind"] == CHAINSAW_KIND)
-    rest = heard[is_rest := ~heard["owned"] & ~is_sawn & ~_are_explained(heard)]
+    rest = heard.compress(is_rest := ~heard["owned"] & ~is_sawn & ~_are_explained(heard))
     rest["claimed"], rest["waits_until_s"], search = rest["accounted"], 0.0, copy(search)
     if is_sawn.mean() > _SAWN_SHARE:
         rest["dismissed"], search.aloft_s = False, -math.inf
@@ -71,9 +71,9 @@ def account_for(
 
 def _are_explained(heard: Table) -> Mask:
     """Return the detections that may be of a source which an event has at the same array."""
-    owned = heard[heard["owned"]]
+    owned = heard.compress(heard["owned"])
     rows, others = pairs_by_array(heard["array"], owned["array"])
-    own, known = heard[rows], owned[others]
+    own, known = heard.take(rows), owned.take(others)
     after_s, is_saw = own["made_s"] - known["made_s"], known["kind"] == CHAINSAW_KIND
     is_aimed = own["doa"].any(axis=1) & known["doa"].any(axis=1)
     is_alike = np.where(

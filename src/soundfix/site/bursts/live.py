@@ -106,7 +106,7 @@ class Bursts:
         ids = old["id"][is_owed]
         is_missed = self._since_s < now_s and begin_crowds(old["made_s"][is_owed]).any()
         self.missed_ids = range(ids.min(), ids.max() + 1) if is_missed else range(0)
-        self._background.learn(old[~old["claimed"]], max(now_s - self._now_s, 0.0), num_arrays)
+        self._background.learn(old.compress(~old["claimed"]), max(now_s - self._now_s, 0.0), num_arrays)
         self.backlog.advance(now_s)
         self._now_s = now_s
 
@@ -191,14 +191,14 @@ class Bursts:
             return False
         detected = reports.take(rows)
         is_prompt &= ~(received_s[rows] - epoch.clock_index.read(detected)[1] >= LONGEST_WAY_S)
-        new, late = recast(detected[is_prompt], DETECTION), rows[~is_prompt]
+        new, late = recast(detected.compress(is_prompt), DETECTION), rows[~is_prompt]
         new["made_s"] = made_s[rows[is_prompt]]
-        self.backlog.add(detected[~is_prompt], np.where(is_steady | is_aged, made_s, np.nan)[late])
+        self.backlog.add(detected.compress(~is_prompt), np.where(is_steady | is_aged, made_s, np.nan)[late])
         self.backlog.date(reports, is_steady & ~is_held)
         # The first reports of a backlog pass for prompt ones if nothing earlier is known of their arrays.
         recent = joined(self._recent, new)
-        recent = recent[~np.isin(recent["array"], reports["array"][np.isnan(signed_s)])]
-        recent = recent[~are_rumbles(recent, recent["made_s"])]
+        recent = recent.compress(~np.isin(recent["array"], reports["array"][np.isnan(signed_s)]))
+        recent = recent.compress(~are_rumbles(recent, recent["made_s"]))
         self._recent = recent.take(np.argsort(recent["made_s"], kind="stable"))
         return True
 

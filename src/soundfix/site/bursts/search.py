@@ -288,10 +288,12 @@ def are_rumbles(heard: Table, made_s: Floats) -> Mask:
     lasting, found = np.flatnonzero(may_be_rumble(heard)), np.zeros(len(heard), np.bool_)
     # Rows are paired by their array and by a cell of time, which keeps a long backlog's pairs few.
     cells = heard["array"].astype(np.int64) << 34 | (made_s // RUMBLE_S).astype(np.int64)
-    for step in (-1, 0, 1) if len(lasting) else ():
-        rows, others = pairs_by_array(cells[lasting] + step, cells)
-        is_timely = np.abs(made_s[rows := lasting[rows]] - made_s[others]) < RUMBLE_S
-        found[rows[is_timely & is_rumble_of(heard[rows], heard[others])]] = True
+    if len(lasting):
+        near = np.flatnonzero(np.isin(heard["array"], heard["array"][lasting]))
+        rows, others = pairs_by_array((cells[lasting, None] + (-1, 0, 1)).ravel(), cells[near])
+        rows, others = lasting[rows // 3], near[others]
+        is_timely = np.abs(made_s[rows] - made_s[others]) < RUMBLE_S
+        found[rows[is_timely & is_rumble_of(heard.take(rows), heard.take(others))]] = True
     return found
 
 

@@ -19,7 +19,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.incidents import ALERT_KINDS, agree
 from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.storms import RUMBLE_S, SOUNDING_S, Located, Peal, Storms
+from soundfix.site.feed.storms import RUMBLE_S, SOUNDING_S, Box, Located, Peal, Storms
 from soundfix.site.storage.labels import Labels
 
 # Four ghosts in five have no more reports than this and lower log odds, as has one real first line in sixty.
@@ -142,15 +142,19 @@ class Doubts:
             return False
         return not later.arrays.isdisjoint(line.arrays or self._labels.arrays(line.report_ids).tolist())
 
-    def _located(self, since_s: float, until_s: float) -> Iterator[Located]:
-        """Yield the sounds of a span that are not taken for thunder, and then the engines around it.
+    def _located(self, since_s: float, until_s: float, box_m: Box) -> Iterator[Located]:
+        """Yield the sounds of a span and a box that are not taken for thunder, and then its other engines.
 
         A shot or a saw counts though it may be thunder, or one false peal would bring on the next.
         """
         spans_s = (since_s, until_s), (since_s - SOUNDING_S, since_s), (until_s, until_s + SOUNDING_S)
-        seen = set[str]()
+        seen, (west_m, south_m, east_m, north_m) = set[str](), box_m
         for span_s in spans_s:
-            for line in (each.location for each in self._published.between(*span_s, thoroughly=False)):
+            for line in [
+                at
+                for each in self._published.between(*span_s, thoroughly=False)
+                if west_m < ((at := each.location).x or 0.0) < east_m and south_m < (at.y or 0.0) < north_m
+            ]:
                 is_engine = bool(line.sort) or line.kind == SAW
                 is_thunder = line.kind not in ALERT_KINDS and MayBe.THUNDER in (line.kind, line.may_be)
                 is_wanted = (is_engine or span_s is spans_s[0]) and not is_thunder and line.event not in seen

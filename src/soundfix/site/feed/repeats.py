@@ -111,8 +111,7 @@ class Repeats:
         time_s, own = first.location.time or 0.0, self._published.events.get(first.location.event, first)
         others = self._published.between(time_s - _MOMENT_S, time_s + _MOMENT_S, thoroughly=False)
         return len(others) <= _MOST_UNSIFTED_EVENTS or any(
-            _could_be_merged(own, each) and self._arrays(own).isdisjoint(self._arrays(each))
-            for each in others
+            map(self._arrays(own).isdisjoint, map(self._arrays, _could_be_merged(own, others)))
         )
 
     def _has_twin(self, new: Revision, beside: str) -> bool:
@@ -159,14 +158,17 @@ class Repeats:
         return line.arrays or set(self._labels.arrays(line.report_ids).tolist())
 
 
-def _could_be_merged(one: Revision, other: Revision) -> bool:
-    """Return whether two bangs are as near, and as well heard, as the backfill asks of copies."""
-    ones, others = one.location, other.location
-    if abs((ones.time or 0.0) - (others.time or 0.0)) > _MOMENT_S or others.x is None or others.y is None:
-        return False
-    is_near = max(abs((ones.x or 0.0) - others.x), abs((ones.y or 0.0) - others.y)) <= MOST_COPIES_APART_M
-    is_loud = len(one.report_ids) + len(other.report_ids) >= LEAST_COPIED_ARRAYS
-    return is_near and is_loud and ones.kind == others.kind and ones.ellipse is not None
+def _could_be_merged(one: Revision, others: list[Revision]) -> list[Revision]:
+    """Return the events that are as near a bang, and as well heard, as the backfill asks of copies."""
+    own, most_m = one.location, MOST_COPIES_APART_M
+    x_m, y_m, time_s = own.x or 0.0, own.y or 0.0, own.time or 0.0
+    return [
+        each
+        for each in (others if own.ellipse else ())
+        if (at := each.location).x is not None and -most_m <= at.x - x_m <= most_m
+        if abs((at.y or 0.0) - y_m) <= most_m and abs((at.time or 0.0) - time_s) <= _MOMENT_S
+        if at.kind == own.kind and len(one.report_ids) + len(each.report_ids) >= LEAST_COPIED_ARRAYS
+    ]
 
 
 def _may_be_one(new: Revision, other: Revision) -> bool:

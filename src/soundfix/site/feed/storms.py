@@ -9,6 +9,7 @@ See journal/what-else-a-line-may-be.md.
 
 import bisect
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import chain, islice
 from typing import NamedTuple
 
@@ -82,8 +83,10 @@ class Located(NamedTuple):
     """It is a run or a saw."""
 
 
-Sounds = Callable[[float, float], Iterable[Located]]
-"""Returns at least those that may have sounded between two times."""
+Box = tuple[float, float, float, float]
+"""West, south, east and north, in any frame."""
+Sounds = Callable[[float, float, Box], Iterable[Located]]
+"""Returns at least those that may have sounded between two times, within a box."""
 
 
 class PastPeal(msgspec.Struct, frozen=True, array_like=True):
@@ -230,7 +233,7 @@ class Storms:
     def _is_unexplained(self, step: int, arrays: Ints, epoch: Epoch, sounds: Sounds) -> bool:
         """Return whether a cell has signs enough for a peal, besides those of sounds on the ground."""
         signs = self._signs[step].compress(np.isin(self._signs[step]["array"], arrays))
-        near = sounds((step - 1) * _STEP_S - _RINGING_S, (step + 1) * _STEP_S)
+        near = partial(sounds, (step - 1) * _STEP_S - _RINGING_S, (step + 1) * _STEP_S)
         explained = list(islice(_explained(signs, near, epoch), _MOST_BANGS + 1))
         left = np.delete(signs, list(chain(*explained)))
         if len(explained) > _MOST_BANGS or len(np.unique(left["array"])) < _least_hearers(len(arrays)):
@@ -290,7 +293,7 @@ def _least_hearers(num_arrays: Ints | int) -> Floats:
     return np.asarray(np.maximum(_LEAST_SHARE * num_arrays, _LEAST_HEARERS))
 
 
-def _explained(signs: Table, sounds: Iterable[Located], epoch: Epoch) -> Iterator[Ints]:
+def _explained(signs: Table, sounds: Callable[[Box], Iterable[Located]], epoch: Epoch) -> Iterator[Ints]:
     """Yield, for each sound among the arrays, any signs that came with it or its echoes. A rumble is longer.
 
     Its nearest hearers may be in another cell or step, or have called it a shot.
@@ -300,14 +303,21 @@ def _explained(signs: Table, sounds: Iterable[Located], epoch: Epoch) -> Iterato
     own = epoch.calibration.arrays["placement"][signs["array"][rows]]
     frames = np.array([frame.name for frame in epoch.region_frames])[placements["region"]]
     places_m = placements["position_m"][:, :2] @ [1, 1j]
-    for sound in (each for each in sounds if each.semi_major_m < _AMONG_M):
-        range_m = np.abs(places_m[own] - (at_m := complex(sound.x_m, sound.y_m)))
-        late_s = signs["time_s"][rows] - sound.time_s - range_m / _SPEED_MPS
+    heard_at_m, own_frames, times_s = places_m[own], frames[own], signs["time_s"][rows]
+    west_m, east_m = float(heard_at_m.real.min(initial=np.inf)), float(heard_at_m.real.max(initial=-np.inf))
+    south_m, north_m = float(heard_at_m.imag.min(initial=np.inf)), float(heard_at_m.imag.max(initial=-np.inf))
+    reach_m = max(_SHOT_HEARD_M, _HEARD_M)
+    for sound in sounds((west_m - reach_m, south_m - reach_m, east_m + reach_m, north_m + reach_m)):
+        heard_m, echoes_s = (_SHOT_HEARD_M, _RINGING_S) if sound.is_shot else (_HEARD_M, _ECHO_S)
+        outside_m = max(west_m - sound.x_m, sound.x_m - east_m, south_m - sound.y_m, sound.y_m - north_m)
+        if not (sound.semi_major_m < _AMONG_M and outside_m < heard_m):
+            continue
+        range_m = np.abs(heard_at_m - (at_m := complex(sound.x_m, sound.y_m)))
+        late_s = times_s - sound.time_s - range_m / _SPEED_MPS
         slack_s = _ONSET_S + sound.semi_major_m / _SPEED_MPS
         slack_s += SOUNDING_S * sound.is_engine
-        heard_m, echoes_s = (_SHOT_HEARD_M, _RINGING_S) if sound.is_shot else (_HEARD_M, _ECHO_S)
         fits = (
-            (frames[own] == sound.frame)
+            (own_frames == sound.frame)
             & (range_m < heard_m)
             & (-slack_s < late_s)
             & (late_s < slack_s + echoes_s)

@@ -9,15 +9,18 @@ import math
 from collections import deque
 from collections.abc import Sequence
 from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.jit import brief
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.search import first_at_least
 from soundfix.model.tables import joined, widened
 from soundfix.site.epochs.epoch import Epoch
 
@@ -102,15 +105,23 @@ class Deafness:
             self._listed_hz = {name: kept * hz for name, hz in self._listed_hz.items()}
             self._pointing, self.raining = kept * self._pointing, self.raining[:0]
             return
-        timely, swamped_s, deafened = _timely(reports, epoch), {}, {}
-        counts = np.bincount(timely["array"], minlength=len(epoch.calibration.arrays))[epoch.placed]
-        regions = epoch.calibration.placements["region"][epoch.calibration.arrays["placement"][epoch.placed]]
+        calibration, swamped_s, deafened = epoch.calibration, {}, {}
+        counts, bearings = (
+            np.zeros(len(calibration.arrays), np.int64),
+            np.zeros(len(calibration.arrays), complex),
+        )
+        clock_rows, times_s = epoch.clock_index.read(reports)
+        _count_timely(
+            reports, clock_rows, times_s, calibration.arrays, calibration.placements, counts, bearings
+        )
+        counts = counts[epoch.placed]
+        regions = _ground(epoch).regions
         listed = np.bincount(regions, self._count_listed(reports, epoch), len(names))
         self._listed_hz = {
             name: kept * self._listed_hz.get(name, hz) + (1 - kept) * hz
             for name, hz in zip(names, (listed / span_s).tolist(), strict=True)
         }
-        excesses = self._excess(counts, self._count_aligned(timely, kept, epoch), regions, span_s, epoch)
+        excesses = self._excess(counts, self._count_aligned(bearings, kept, epoch), regions, span_s, epoch)
         raining = (excesses > 1) & (listed < _MOST_TRUE_SHARE * np.bincount(regions, counts, len(names)))
         self.raining = epoch.placed[raining[regions]]
         for name, excess in zip(names, excesses.tolist(), strict=True):
@@ -126,9 +137,7 @@ class Deafness:
 
     def _excess(self, counts: Ints, aligned: Floats, regions: Ints, span_s: float, epoch: Epoch) -> Floats:
         """Return, by region, the unexplained reports over the number that would deafen it."""
-        calibration, num_regions = epoch.calibration, len(epoch.region_names)
-        usual_hz = calibration.placements["clutter_hz"][calibration.arrays["placement"][epoch.placed]]
-        usual_hz = np.where(usual_hz > 0, usual_hz, calibration.noise.clutter_hz).clip(max=_MOST_USUAL_HZ)
+        usual_hz, num_regions = _ground(epoch).usual_hz, len(epoch.region_names)
         listed = span_s * np.array([self._listed_hz[name] for name in epoch.region_names])
         true_hz = listed[regions] / (span_s * np.bincount(regions)[regions])
         deafening = span_s * np.maximum(true_hz.clip(*_DEAFENING_HZ), _DEAFENING_FACTOR * usual_hz)
@@ -142,39 +151,92 @@ class Deafness:
         """Return how often each placed array's reports were listed, be the sound in its region or another."""
         self._senders.append(np.array([reports["id"], reports["array"]], np.int64))
         ids, arrays = np.concatenate(self._senders, axis=1)
-        listed = np.sort(np.array(self._listed_ids, np.int64))
-        rows = ids.searchsorted(listed)
-        rows = rows[np.append(ids, -1)[rows] == listed]
-        return np.bincount(arrays[rows], minlength=len(epoch.calibration.arrays))[epoch.placed]
+        listed = np.fromiter(self._listed_ids, np.int64, len(self._listed_ids))
+        senders = arrays[_rows_of(ids, listed)]
+        return np.bincount(senders, minlength=len(epoch.calibration.arrays))[epoch.placed]
 
-    def _count_aligned(self, reports: Table, kept: float, epoch: Epoch) -> Floats:
+    def _count_aligned(self, new: np.ndarray, kept: float, epoch: Epoch) -> Floats:
         """Return, by placed array, about how many of its reports come from a source that its neighbours hear.
 
         Each counts as the cosine of its angle to their recent bearing, which for a false one is 0 on average.
+        `new` has the sum of each array's bearings since the last look.
         """
-        calibration, num_arrays = epoch.calibration, len(epoch.calibration.arrays)
-        turns = calibration.placements["frame_from_array"][calibration.arrays["placement"][reports["array"]]]
-        toward = np.matvec(turns[:, :2], reports["doa"])
-        new = _sum_by(reports["array"], np.sign(toward[:, 0] + 1j * toward[:, 1]), num_arrays)
+        num_arrays = len(new)
         self._pointing = kept * widened(self._pointing[:num_arrays], num_arrays) + new
-        own, squares = self._pointing[epoch.placed], _squares(epoch)
+        own, squares = self._pointing[epoch.placed], _ground(epoch).squares
         others = _sum_by(squares, own, len(own))[squares] - own
         return np.asarray((new[epoch.placed] * np.conj(others)).real / np.maximum(np.abs(others), 1.0))
 
 
-def _timely(reports: Table, epoch: Epoch) -> Table:
-    """Return the reports of sounds that came in good time from placed arrays."""
-    clocks, site_time_s = epoch.clock_index.read(reports)
-    timely = (clocks != NO_ROW) & (np.abs(reports["received_s"] - site_time_s) < _TIMELY_S)
-    timely &= (reports["kind"] != HEARTBEAT_KIND) & np.isin(reports["array"], epoch.placed)
-    return reports.compress(timely)
+@brief
+def _count_timely(
+    reports: Table,
+    clock_rows: Ints,
+    times_s: Floats,
+    arrays: Table,
+    placements: Table,
+    counts: Ints,
+    bearings: np.ndarray,
+) -> None:
+    """Count each placed array's reports of sounds that came in good time, and sum their unit bearings."""
+    for row in range(len(reports)):
+        report, array = reports[row], reports[row]["array"]
+        is_timely = clock_rows[row] != NO_ROW and abs(report["received_s"] - times_s[row]) < _TIMELY_S
+        is_placed = array < len(arrays) and arrays[array]["placement"] != NO_ROW
+        if is_timely and is_placed and report["kind"] != HEARTBEAT_KIND:
+            turn, toward = placements[arrays[array]["placement"]]["frame_from_array"], 0j
+            for axis in range(3):
+                toward += complex(turn[0, axis], turn[1, axis]) * report["doa"][axis]
+            counts[array] += 1
+            bearings[array] += toward / abs(toward) if toward else 0j
+
+
+@brief
+def _rows_of(ids: Ints, wanted: Ints) -> Ints:
+    """Return the row of each wanted id that is among some rising ones."""
+    rows, count = np.empty(len(wanted), np.int64), 0
+    if not len(ids):
+        return rows[:0]
+    # Each search begins in a bucket of about one id.
+    width = (ids[-1] - ids[0]) // len(ids) + 1
+    starts = np.zeros(len(ids) + 1, np.int64)
+    for each in ids:
+        starts[(each - ids[0]) // width + 1] += 1
+    starts = np.cumsum(starts)
+    for each in wanted:
+        if ids[0] <= each <= ids[-1]:
+            bucket = (each - ids[0]) // width
+            rows[count] = first_at_least(ids, each, starts[bucket], starts[bucket + 1])
+            count += ids[rows[count]] == each
+    return rows[:count]
+
+
+def warm_up_deafness() -> None:
+    """Compile, or load from the cache, the code that counts reports."""
+    found, rows = Calibration(), np.zeros(0, np.int64)
+    _count_timely(np.zeros(0, REPORT), rows, np.zeros(0), found.arrays, found.placements, rows, rows + 0j)
+    _rows_of(rows, rows)
 
 
 def _sum_by(groups: Ints, bearings: np.ndarray, size: int) -> np.ndarray:
     return np.bincount(groups, bearings.real, size) + 1j * np.bincount(groups, bearings.imag, size)
 
 
+class _Ground(NamedTuple):
+    """Each placed array's region, the number of its square, and its usual rate of false reports."""
+
+    regions: Ints
+    squares: Ints
+    usual_hz: Floats
+
+
 @lru_cache(maxsize=1)
-def _squares(epoch: Epoch) -> Ints:
-    """Return the number of each placed array's square."""
-    return np.unique(np.floor(epoch.placed_ground_m / _SQUARE_M) @ [1, 1j], return_inverse=True)[1]
+def _ground(epoch: Epoch) -> _Ground:
+    found = epoch.calibration
+    rows = found.arrays["placement"][epoch.placed]
+    usual_hz = found.placements["clutter_hz"][rows]
+    return _Ground(
+        found.placements["region"][rows].astype(np.int64),
+        np.unique(np.floor(epoch.placed_ground_m / _SQUARE_M) @ [1, 1j], return_inverse=True)[1],
+        np.where(usual_hz > 0, usual_hz, found.noise.clutter_hz).clip(max=_MOST_USUAL_HZ),
+    )

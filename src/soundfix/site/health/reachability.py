@@ -21,6 +21,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
+from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
@@ -108,23 +109,46 @@ class Survey(NamedTuple):
 
 
 @compiled
-def _take_beats(reports: Table, rows: Table, fleet_gap_s: float) -> None:
-    """A clock that has been set gives a false gap, and so do the receipts of a backlog."""
+def _take(reports: Table, rows: Table, site: Table, fleet_gap_s: float) -> None:
+    """Bring the arrays' rows, and the one row of the site, up to the last of these reports."""
+    for report in reports[::-1]:
+        # Receipts never fall, so only each array's newest report teaches it a gap.
+        _learn_gap(rows[report["array"]], report["received_s"])
+    _learn_gap(site[0], reports["received_s"].max())
     for report in reports:
-        if report["kind"] != HEARTBEAT_KIND:
-            continue
         row = rows[report["array"]]
-        gap_s, usual_s = report["array_time_s"] - row["beat_s"], row["beat_gap_s"]
-        apart_s = report["received_s"] - row["beat_received_s"]
-        row["beat_s"], row["beat_received_s"] = report["array_time_s"], report["received_s"]
-        if gap_s >= 0 and abs(gap_s - apart_s) <= _BEAT_DISAGREEMENT * max(gap_s, apart_s) + _BEAT_SLACK_S:
-            # The estimate usually moves a tenth at most, as a gap may span lost heartbeats.
-            shortest_s = 0.9 * usual_s if row["num_beat_gaps"] >= _FIRST_BEATS else 0.0
-            longest_s = max(2 * usual_s, 1.0) if gap_s > _WRONG_BEATS * usual_s else 1.1 * usual_s
-            if row["num_beat_gaps"] < _FIRST_BEATS:
-                longest_s = max(longest_s, fleet_gap_s)
-            row["beat_gap_s"] = gap_s if np.isnan(usual_s) else min(max(gap_s, shortest_s), longest_s)
-            row["num_beat_gaps"] += 1
+        row["last_id"], row["missed_nats"] = report["id"], 0.0
+        row["unreachable"] = row["overdue"] = False
+        if report["kind"] == HEARTBEAT_KIND:
+            _take_beat(report, row, fleet_gap_s)
+
+
+@kernel
+def _learn_gap(row: Record, heard_s: float) -> None:
+    """Bring a row up to a time of hearing. An outage's gap says nothing about its habits."""
+    gap_s = heard_s - row["heard_s"]
+    if gap_s > 0:
+        row["heard_s"] = heard_s
+        if not row["unreachable"]:
+            row["gap_s"] += _GAP_MEMORY * (gap_s - row["gap_s"])
+            row["gap_s2"] += _GAP_MEMORY * (gap_s**2 - row["gap_s2"])
+            row["num_gaps"] += 1
+
+
+@kernel
+def _take_beat(report: Record, row: Record, fleet_gap_s: float) -> None:
+    """A clock that has been set gives a false gap, and so do the receipts of a backlog."""
+    gap_s, usual_s = report["array_time_s"] - row["beat_s"], row["beat_gap_s"]
+    apart_s = report["received_s"] - row["beat_received_s"]
+    row["beat_s"], row["beat_received_s"] = report["array_time_s"], report["received_s"]
+    if gap_s >= 0 and abs(gap_s - apart_s) <= _BEAT_DISAGREEMENT * max(gap_s, apart_s) + _BEAT_SLACK_S:
+        # The estimate usually moves a tenth at most, as a gap may span lost heartbeats.
+        shortest_s = 0.9 * usual_s if row["num_beat_gaps"] >= _FIRST_BEATS else 0.0
+        longest_s = max(2 * usual_s, 1.0) if gap_s > _WRONG_BEATS * usual_s else 1.1 * usual_s
+        if row["num_beat_gaps"] < _FIRST_BEATS:
+            longest_s = max(longest_s, fleet_gap_s)
+        row["beat_gap_s"] = gap_s if np.isnan(usual_s) else min(max(gap_s, shortest_s), longest_s)
+        row["num_beat_gaps"] += 1
 
 
 class Reachability:
@@ -232,7 +256,7 @@ class Reachability:
         """Return, by array, whether it is reachable. Call it about once a second."""
         self._grow(now_s, max(num_arrays, len(epoch.calibration.arrays)))
         if self._reports:
-            self._take(joined(*self._reports))
+            _take(joined(*self._reports), self._rows, self._site, self._fleet_gap_s)
             self._reports = []
         while self._believed:
             self._adopt(*self._believed.pop(0))
@@ -285,17 +309,6 @@ class Reachability:
         rows["beat_gap_s"][new] = gaps_s[new]
         rows["told_patience_s"][arrays] = _decode(verdicts.patiences.ljust(len(rows), b"\0"))[arrays]
 
-    def _take(self, reports: Table) -> None:
-        rows = self._rows
-        heard_s = rows["heard_s"].copy()
-        np.maximum.at(heard_s, reports["array"], reports["received_s"])
-        _learn_gaps(rows, heard_s)
-        _learn_gaps(self._site, np.maximum(self._site["heard_s"], reports["received_s"].max()))
-        rows["last_id"][reports["array"]] = reports["id"]
-        rows["missed_nats"][reports["array"]] = 0.0
-        rows["unreachable"][reports["array"]] = rows["overdue"][reports["array"]] = False
-        _take_beats(reports, rows, self._fleet_gap_s)
-
     def _count_misses(self, now_s: float, epoch: Epoch, tree: cKDTree) -> None:
         sounds = np.array([sound for sound in self._sounds if sound[0] <= now_s - _GRACE_S]).reshape(-1, 4)
         range_m, nearest = tree.query(sounds[:, 1:3], _NEAREST_TO_SOUND)
@@ -309,10 +322,12 @@ class Reachability:
         np.add.at(self._rows["missed_nats"], arrays[silent], -np.log1p(-hearing[silent]))
 
     def _spread(self, now_s: float, epoch: Epoch, neighbours: Ints) -> None:
-        rows = self._rows.take(epoch.placed)
-        caught = rows["missed_nats"] > _CAUGHT_NATS
-        witnesses = caught & (caught[neighbours].sum(axis=1) >= _WITNESS_NEIGHBOURS)
+        if not (caught := self._rows["missed_nats"][epoch.placed] > _CAUGHT_NATS).any():
+            return
+        witnesses = caught.copy()
+        witnesses[caught] = caught[neighbours[caught]].sum(axis=1) >= _WITNESS_NEIGHBOURS
         if witnesses.any():
+            rows = self._rows.take(epoch.placed)
             patience_s: Floats = _UNUSUAL_GAPS * rows["gap_s2"] / rows["gap_s"]
             silent = caught | (now_s - rows["heard_s"] > patience_s)
             apart_s = np.abs(rows["heard_s"][:, None] - rows["heard_s"][neighbours])
@@ -332,24 +347,20 @@ def _new_rows(count: int, now_s: float) -> Table:
     return new
 
 
-def _learn_gaps(rows: Table, heard_s: Floats) -> None:
-    """Bring some rows up to these times of last hearing. An outage's gap says nothing about their habits."""
-    usual = (heard_s > rows["heard_s"]) & ~rows["unreachable"]
-    gap_s = (heard_s - rows["heard_s"])[usual]
-    rows["gap_s"][usual] += _GAP_MEMORY * (gap_s - rows["gap_s"][usual])
-    rows["gap_s2"][usual] += _GAP_MEMORY * (gap_s**2 - rows["gap_s2"][usual])
-    rows["num_gaps"] += usual
-    rows["heard_s"] = heard_s
-
-
+@compiled
 def _patience_s(rows: Table) -> Floats:
     """Return the silence that makes each row overdue. Heartbeats have a rule of their own."""
-    told_s = rows["told_patience_s"] * (rows["num_gaps"] * _GAP_MEMORY < 1)
-    habit_s = np.maximum(_OVERDUE_GAPS * rows["gap_s2"] / rows["gap_s"], told_s)
-    beatless_s = np.where(
-        np.isnan(rows["beat_s"]), habit_s.clip(_LEAST_PATIENCE_S, _MOST_PATIENCE_S), _MOST_PATIENCE_S
-    )
-    return np.where(np.isnan(rows["beat_gap_s"]), beatless_s, np.inf)
+    patience_s = np.empty(len(rows))
+    for number, row in enumerate(rows):
+        if not np.isnan(row["beat_gap_s"]):
+            patience_s[number] = np.inf
+        elif not np.isnan(row["beat_s"]):
+            patience_s[number] = _MOST_PATIENCE_S
+        else:
+            told_s = row["told_patience_s"] * (row["num_gaps"] * _GAP_MEMORY < 1)
+            habit_s = max(_OVERDUE_GAPS * row["gap_s2"] / row["gap_s"], told_s)
+            patience_s[number] = min(max(habit_s, _LEAST_PATIENCE_S), _MOST_PATIENCE_S)
+    return patience_s
 
 
 def _encode(spans_s: Floats) -> bytes:

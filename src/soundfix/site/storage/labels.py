@@ -12,13 +12,14 @@ from soundfix.feed.history import History, Revision
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.model.report import REPORT, Roster
+from soundfix.model.search import first_near
 from soundfix.model.tables import rows_of
 from soundfix.site.parts.ground import Ground
 
 Label = tuple[str, int, int]
 
 _KEEP_S = 30.0  # longer than any track stays open; older reports are read from history
-_FIRST_ROOM = 1024
+_FIRST_ROOM, _SPARE_ROOM, _MOST_GROWTH = 1024, 1.25, 4.0
 _KEPT_RECALLS = 4  # One batch has the sounds of no more steps of the backfill than this.
 
 
@@ -46,7 +47,10 @@ class Labels:
         """Take the next reports, whose ids rise."""
         if (size := self._next + len(reports) - self._first) > len(self._ring):
             kept = rows_of(self._ring, np.arange(self._first, self._next) % len(self._ring))
-            self._ring, self._next = np.zeros(size + size // 4, REPORT), self._first
+            # Fresh memory is dear to touch, so it goes at once to about what the present pace will need.
+            span_s = float(reports[-1]["received_s"] - (kept if len(kept) else reports)[0]["received_s"])
+            size = round(size * _SPARE_ROOM * min(max(_KEEP_S / max(span_s, 1.0), 1.0), _MOST_GROWTH))
+            self._ring, self._next = np.zeros(size, REPORT), self._first
             self._ids = np.zeros(2 * len(self._ring), np.int64)
             self.extend(kept)
         _put(self._ring, self._ids, self._next, reports)
@@ -134,13 +138,11 @@ def _put(ring: Table, ids: Ints, first: int, reports: Table) -> None:
 def _look_up(ring: Table, held_ids: Ints, start: int, ids: Ints) -> tuple[Table, Ints]:
     """Return a row for each id, and the places of those that are not among a ring's from `start` on."""
     reports, lacking, num_lacking = np.empty(len(ids), ring.dtype), np.empty(len(ids), np.int64), 0
+    # Ids come at a steady pace, so each is near where its distance from the last one found puts it.
+    place, pace = len(held_ids), len(held_ids) / (held_ids[-1] - held_ids[0] + 1) if len(held_ids) else 0.0
+    last_id = held_ids[-1] if len(held_ids) else 0
     for row in range(len(ids)):
-        # Ids rise by at least one, which rules out all but the newest rows for a live report.
-        first = (
-            min(max(len(held_ids) - 1 - (held_ids[-1] - ids[row]), 0), len(held_ids)) if len(held_ids) else 0
-        )
-        is_first = first < len(held_ids) and held_ids[first] == ids[row]
-        place = first if is_first else first + np.searchsorted(held_ids[first:], ids[row])
+        place, last_id = first_near(held_ids, ids[row], place + int(pace * (ids[row] - last_id))), ids[row]
         if place < len(held_ids) and held_ids[place] == ids[row]:
             reports[row] = ring[(start + place) % len(ring)]
         else:
