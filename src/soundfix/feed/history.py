@@ -40,7 +40,12 @@ class Revision(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def arrays(self) -> set[int]:
         """The arrays among its `labels`."""
-        return set(memoryview(self.labels).cast("q")[:: LABEL_BYTES // 8])
+        return set(self.listed_arrays)
+
+    @property
+    def listed_arrays(self) -> Sequence[int]:
+        """The same, report by report."""
+        return memoryview(self.labels).cast("q")[:: LABEL_BYTES // 8]
 
 
 class Transactions(msgspec.Struct, array_like=True, frozen=True, gc=False):

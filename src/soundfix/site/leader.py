@@ -20,6 +20,7 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.location import RegionState
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import Roster
+from soundfix.model.tables import joined
 from soundfix.site.backfill.ranges import Why
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.dating.live_spans import LiveSpans
@@ -96,6 +97,7 @@ class Leader:
         self._inherited: dict[int, Track] = {}
         """The tracks of gained arrays that the feed has not yet been brought up to, oldest first."""
         self._disowned: list[Proposal] = []
+        self._noted: list[tuple[Table, float]] = []
         self._epoch = jobs.epoch
         self._epoch_in_force = head.epoch
         self._regions = head.regions.get(ground.part, [])
@@ -130,6 +132,7 @@ class Leader:
 
     def enter(self, epoch: Epoch) -> None:
         """Go on with a new calibration."""
+        self._take_noted()
         earlier, self._epoch, self._jobs.epoch = self._epoch, epoch, epoch
         self.repairs.invalidations.enter(earlier, self._feed_writer.now_s)
 
@@ -159,6 +162,7 @@ class Leader:
         """
         if ground is self._ground and covered is self._covered:
             return
+        self._take_noted()
         arrays, invalidations = np.arange(len(self._roster.arrays) + 1), self.repairs.invalidations
         own, was_own = ground.owns(arrays) & covered.reads(arrays), self._owns(arrays)
         if (own != was_own).any() and (due := self._refinements.flush()):
@@ -221,8 +225,17 @@ class Leader:
 
     def note(self, reports: Table, read_s: float) -> None:
         """Take new reports, which the live locator has read at this time or on receipt."""
-        if len(reports) and len(reports := self._ground.own_reports(reports)):
-            self.backfill.note(reports, self._epoch, read_s)
+        if len(reports):
+            self._noted.append((reports, read_s))
+
+    def _take_noted(self) -> None:
+        """Hand on its own arrays' reports of many steps. Call it before the epoch or the ground changes."""
+        if not self._noted:
+            return
+        (tables, times_s), self._noted = zip(*self._noted, strict=True), []
+        reports, read_s = joined(*tables), np.repeat(times_s, list(map(len, tables)))
+        if (is_own := self._ground.owns(reports["array"])).any():
+            self.backfill.note(reports := reports.compress(is_own), self._epoch, read_s[is_own])
             self._feed_writer.doubts.storms.hear(reports)
 
     def skip(self, next_report_id: int) -> None:
@@ -251,6 +264,7 @@ class Leader:
         next_report_id: int,
     ) -> None:
         """Call about once a second, with the `states` to publish and those `in_force` on all the ground."""
+        self._take_noted()
         self.repairs.owe_due(heard_s, self._own_arrays, next_report_id)
         self.backfill.plan(
             heard_s,

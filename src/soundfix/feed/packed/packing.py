@@ -1,6 +1,7 @@
 """Packs lines. Nothing is rounded here: a line is `PIECED` only if that gives its JSON back byte for byte."""
 
 import itertools
+import struct
 from collections.abc import Sequence
 from typing import Any
 
@@ -49,9 +50,15 @@ from soundfix.model.location import Location
 _EXACT_BELOW = 10**15  # A float holds any number of so many digits exactly.
 _LARGEST_ID = 2**56  # One more digit of base 36 then still fits 62 bits.
 _EARLIEST_S = 2.0**29  # A time before this, in 1987, may have more decimals than are written from a head.
+_LABEL_COLUMNS = LABEL_BYTES // 8
 _BACKSLASH = ord("\\")
 _STATUS_NUMBERS = {status: number for number, status in enumerate(STATUSES)}
 _SHAPE = np.dtype([(name, "i8") for name in ("version", "status", "num_reports", "has_labels", "num_freed")])
+
+# NumPy takes several times as long to make rows from numbers.
+_pack_shape, _pack_head = (
+    struct.Struct("".join(dtype[name].char for name in dtype.names or ())).pack for dtype in (_SHAPE, HEAD)
+)
 
 _json = msgspec.json.Encoder()
 decode_location = msgspec.json.Decoder(Location).decode
@@ -72,29 +79,26 @@ def pack(
     A line that has `reports` but no `labels` is `SPELT`. Raises `msgspec.ValidationError` for one that
     could not be read back, such as one with NaN.
     """
-    ids, labels, texts, rows, freed = list[int](), [], [], list[int](), list[int]()
+    ids, labels, lines, rows, freed = list[int](), bytearray(), [], bytearray(), list[int]()
     for each in revisions:
         line, count = each.location, len(each.report_ids)
         ids += each.report_ids
-        labels.append(each.labels or bytes(LABEL_BYTES * count))
-        texts.append(
-            _json.encode(
-                msgspec.structs.replace(line, reports=None) if each.labels and line.reports else line
-            )
-        )
-        rows += layout.PIECED, _STATUS_NUMBERS[line.status], count, len(each.labels), len(each.freed_arrays)
+        labels += each.labels or bytes(LABEL_BYTES * count)
+        lines.append(msgspec.structs.replace(line, reports=None) if line.reports and each.labels else line)
+        status = _STATUS_NUMBERS[line.status]
+        rows += _pack_shape(layout.PIECED, status, count, len(each.labels), len(each.freed_arrays))
         freed += each.freed_arrays
-    reports, freed_arrays = np.empty((4, len(ids)), np.int64), np.array(freed, np.int64)
-    reports[0], reports[1:] = ids, np.frombuffer(b"".join(labels), np.int64).reshape(-1, 3).T
-    heads, shapes = np.zeros(len(revisions), HEAD), np.array(rows, np.int64).view(_SHAPE)
-    heads["epoch"], heads["published_s"] = epoch, published_s
-    bodies, unfit = _pack(_end_to_end(texts), shapes, reports, freed_arrays, heads)
+    text, shapes = _json.encode_lines(lines), np.frombuffer(rows, _SHAPE)
+    heads = np.frombuffer(bytearray(_pack_head(0, 0, 0, 0, epoch, published_s, 0, 0, 0)) * len(lines), HEAD)
+    reports = _as_table(ids), np.frombuffer(labels, np.int64), _as_table(freed)
+    bodies, unfit = _pack(np.frombuffer(bytearray(text), np.uint8), shapes, *reports, heads)
     if len(unfit):
+        texts = text.split(b"\n")[:-1]
         for row in unfit.tolist():
             decode_location(_json.encode(line := _with_names(revisions[row], array_names)))
             texts[row], shapes["version"][row] = _spell(line, epoch, published_s), layout.SPELT
             heads[row] = _head_of(line, epoch, published_s)
-        bodies, _ = _pack(_end_to_end(texts), shapes, reports, freed_arrays, heads)
+        bodies, _ = _pack(_end_to_end(texts), shapes, *reports, heads)
     return PackedLines(heads, bodies)
 
 
@@ -109,11 +113,11 @@ def keep_json(stored: Sequence[JsonLine]) -> PackedLines:
             before += b',"heard_by":%d' % len(msgspec.json.decode(reports.removeprefix(REPORTS_FIELD)))
         texts.append(LABELS_MARK.join((before, reports, after)))
     heads = np.array([_head_of(line, line.epoch, line.published) for line in lines], HEAD)
-    ids = np.fromiter(itertools.chain(*report_ids), np.int64).reshape(1, -1)
+    ids = np.fromiter(itertools.chain(*report_ids), np.int64)
     shapes = np.zeros(len(lines), _SHAPE)
     shapes["version"], shapes["status"] = layout.SPELT, [_STATUS_NUMBERS[line.status] for line in lines]
     shapes["num_reports"] = list(map(len, report_ids))
-    bodies, _ = _pack(_end_to_end(texts), shapes, ids, ids[0, :0], heads)
+    bodies, _ = _pack(_end_to_end(texts), shapes, ids, ids[:0], ids[:0], heads)
     return PackedLines(heads, bodies.copy())
 
 
@@ -156,6 +160,10 @@ def _head_of(line: Location, epoch: int, published_s: float) -> tuple[float, ...
     return int(line.cursor), *ids, epoch, published_s, 0, 0, 0
 
 
+def _as_table(numbers: list[int]) -> Ints:
+    return np.frombuffer(bytearray(struct.pack(f"{len(numbers)}q", *numbers)), np.int64)
+
+
 def _end_to_end(texts: list[bytes]) -> Bytes:
     return np.frombuffer(bytearray(b"\n").join([*texts, b""]), np.uint8)
 
@@ -186,11 +194,13 @@ def _read_number(text: Bytes, at: int, base: int, decimals: int) -> tuple[int, i
 
 
 @kernel
-def _put_labels(data: Bytes, at: int, reports: Ints, first: int, stop: int) -> int:
+def _put_labels(data: Bytes, at: int, labels: Ints, first: int, stop: int) -> int:
     """Write the size of some reports' labels, and then the labels."""
     start = end = at + MOST_VARINT_BYTES
-    for column in range(1, 4):
-        end = put_column(data, end, reports[column, first:stop])
+    for column in range(_LABEL_COLUMNS):
+        end = put_column(
+            data, end, labels[_LABEL_COLUMNS * first + column : _LABEL_COLUMNS * stop : _LABEL_COLUMNS]
+        )
     return put_bytes(data, put_varint(data, at, end - start), data, start, end)
 
 
@@ -228,7 +238,7 @@ def _parse_value(text: Bytes, at: int, piece: int, head: Record, data: Bytes, si
 
 
 @kernel
-def _parse(text: Bytes, head: Record, reports: Ints, first: int, stop: int, data: Bytes) -> tuple[int, int]:
+def _parse(text: Bytes, head: Record, labels: Ints, first: int, stop: int, data: Bytes) -> tuple[int, int]:
     """Put the values of one line's pieces in `data`, and return their mask and their size.
 
     The reports from `first` to `stop` give its labels. Nothing is checked: the caller renders the result.
@@ -238,7 +248,7 @@ def _parse(text: Bytes, head: Record, reports: Ints, first: int, stop: int, data
         opening, closing, end = EDGES[2 * piece], EDGES[2 * piece + 1], EDGES[2 * piece + 2]
         if FORMS[piece] == layout.LABELS:
             if first < stop:
-                mask, size = mask | MASKS[piece], _put_labels(data, size, reports, first, stop)
+                mask, size = mask | MASKS[piece], _put_labels(data, size, labels, first, stop)
         elif has_bytes(text, at, FIXED_TEXT, opening, closing):
             at, size = _parse_value(text, at + closing - opening, piece, head, data, size)
             mask, at = mask | MASKS[piece], at + end - closing
@@ -257,15 +267,17 @@ def _put_ids(bodies: Bytes, at: int, ids: Ints, steps: Ints) -> int:
 
 
 @brief
-def _pack(text: Bytes, shapes: Table, reports: Ints, freed: Ints, heads: Table) -> tuple[Bytes, Ints]:
+def _pack(
+    text: Bytes, shapes: Table, ids: Ints, labels: Ints, freed: Ints, heads: Table
+) -> tuple[Bytes, Ints]:
     """Return the bodies of some lines of text, and the rows that cannot be `PIECED`. It completes the heads.
 
-    `reports` is (4, n): all their reports' ids, arrays, boots and seqs. If none has labels, the ids will do.
-    `freed` has all their `freed_arrays`.
+    The three lists have all their `report_ids`, `labels` and `freed_arrays`. If none has labels, those may be
+    left out.
     """
-    room = len(text) + 8 * (reports.size + len(freed)) + MOST_GROWTH_BYTES * (len(heads) + 1)
+    room = len(text) + 8 * (len(ids) + len(labels) + len(freed)) + MOST_GROWTH_BYTES * (len(heads) + 1)
     bodies, scratch = np.empty(room, np.uint8), np.empty(room, np.uint8)
-    values, steps = np.empty(NUM_PIECES, np.int64), np.empty(reports.shape[1], np.int64)
+    values, steps = np.empty(NUM_PIECES, np.int64), np.empty(len(ids), np.int64)
     unfit, num_unfit, start, at, first = np.empty(len(heads), np.int64), 0, 0, 0, 0
     for row in range(len(heads)):
         head, shape, end = heads[row], shapes[row], start
@@ -273,12 +285,12 @@ def _pack(text: Bytes, shapes: Table, reports: Ints, freed: Ints, heads: Table) 
             end += 1
         head["start"], stop = at, first + shape["num_reports"]
         bodies[at] = shape["version"] << STATUS_BITS | shape["status"]
-        at = _put_ids(bodies, at + 1, reports[0, first:stop], steps)
+        at = _put_ids(bodies, at + 1, ids[first:stop], steps)
         if shape["version"] == layout.SPELT:
             at = put_bytes(bodies, at, text, start, end)
         else:
             labelled = stop if shape["has_labels"] else first
-            mask, size = _parse(text[start : end + 1], head, reports, first, labelled, scratch)
+            mask, size = _parse(text[start : end + 1], head, labels, first, labelled, scratch)
             at = put_bytes(bodies, put_varint(bodies, at, mask ^ USUAL_MASK), scratch, 0, size)
             for array in freed[: shape["num_freed"]]:
                 at = put_signed(bodies, at, array)

@@ -186,8 +186,8 @@ class Backfill:
         waiting_id = int(self._stragglers.rows["first_id"].min(initial=LAST_ID))
         return min(self._debtors.swept_id(), self._old_debtors.swept_id(), waiting_id)
 
-    def note(self, reports: Table, epoch: Epoch, read_s: float) -> None:
-        """Take new reports, which the live locator has read with this epoch, at this time or on receipt."""
+    def note(self, reports: Table, epoch: Epoch, read_s: Floats | float) -> None:
+        """Take new reports, which the live locator has read with this epoch, at these times or on receipt."""
         if epoch is not self._noted_epoch:
             self._take_noted()
         self._noted.append(reports)

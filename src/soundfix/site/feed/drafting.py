@@ -1,24 +1,26 @@
 """Works out the numbers of several new lines at once: their places, ellipses, bounds on time and incidents.
 
-A call of compiled code, of NumPy or of the projection costs more than the work of one line. So a step's lines
-share each call. The results are those that the lines would have had one at a time.
+A call of compiled code or of NumPy costs more than the work of one line. So a step's lines share each call.
+The results are those that the lines would have had one at a time.
 """
 
 import math
 import struct
 from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
+import msgspec
 import numpy as np
 
 from soundfix.feed.history import Revision
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Table
 from soundfix.model.ids import number_of
 from soundfix.model.jit import brief
 from soundfix.model.location import ellipse_axes
+from soundfix.model.unprojecting import from_equator_m, lat_lon_at
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.time_bounds import Onsets, date_each
 from soundfix.site.epochs.epoch import DEGREE_DECIMALS, Epoch
@@ -43,6 +45,8 @@ _GIVEN = [
     ("exact_s", "f8"),
     ("exact_m", "f8", 3),  # NaN if it has no position
     ("covariance_m2", "f8", 3),
+    ("origin_lon", "f8"),  # These two are of its frame, and NaN unless that is tied.
+    ("origin_north_m", "f8"),
 ]
 _FOUND = [
     ("time_s", "f8"),
@@ -82,7 +86,7 @@ _NO_FIX = Fix(math.nan, math.nan, math.nan, (math.nan,) * 3)
 _ellipse_axes, _true_north_deg = kernel(ellipse_axes), kernel(earth.true_north_deg)
 
 
-class Wanted(NamedTuple):
+class Wanted(msgspec.Struct, frozen=True, gc=False):
     """A line that is to be written."""
 
     proposal: Proposal
@@ -110,24 +114,25 @@ class Drafts:
     ) -> None:
         """`reports` are the `REPORT` rows of one line after another. `kinds` are the roster's."""
         self._data, self._reports, stop = bytearray(), reports, 0
-        words, frames, origins = incidents.words, solved.region_frames, []
-        for cursor, (proposal, fix, previous, is_wide, _, _) in enumerate(wanted, first_cursor):
+        words, frames = incidents.words, solved.region_frames
+        for cursor, each in enumerate(wanted, first_cursor):
+            proposal, fix, previous = each.proposal, each.fix or _NO_FIX, each.previous
             event, incident, old_kind, was_unplaced = cursor, NO_INCIDENT, NO_KIND, False
             if previous:
                 old = previous.location
                 event, old_kind, was_unplaced = number_of(old.event), words[old.kind], old.ellipse is None
                 incident = number_of(old.incident) if old.incident else NO_INCIDENT
             stop, frame = stop + len(proposal.report_ids), frames[proposal.region]
-            origins.append(fix and frame.origin_lat_lon)
-            fix = fix or _NO_FIX
+            origin = frame.origin_lat_lon
             self._data += _pack(
                 cursor, event, incident, stop, proposal.region, proposal.kind, proposal.sort,
-                words[kinds[proposal.kind]], old_kind, words[frame.name], was_unplaced, is_wide,
+                words[kinds[proposal.kind]], old_kind, words[frame.name], was_unplaced, each.is_wide,
                 proposal.time_s, fix.x_m, fix.y_m, fix.z_m, *fix.covariance_m2,
+                origin[1] if origin else math.nan, from_equator_m(origin[0]) if origin else math.nan,
             )  # fmt: skip
         self._lines = lines = np.frombuffer(self._data, LINE)
         found = solved.calibration
-        _describe(lines, _geolocated(lines, origins))
+        _describe(lines)
         clock_rows, self._onsets_s = solved.clock_index.read(reports)
         date_each(
             lines, reports, clock_rows, self._onsets_s, found.clocks, found.placements, found.regions,
@@ -147,28 +152,16 @@ class Drafts:
         return Onsets(time_s, error_s, self._reports[own].copy(), self._onsets_s[own].copy(), lasted_s)
 
 
-def _geolocated(lines: Table, origins: list[tuple[float, float] | None]) -> Floats:
-    """Return (4, n): each line's longitude and latitude, and then its frame's `origin_lat_lon`; or NaN."""
-    degrees, distinct = np.full((4, len(lines)), np.nan), set(origins)
-    for origin in filter(None, distinct):
-        rows = np.flatnonzero([each == origin for each in origins]) if len(distinct) > 1 else slice(None)
-        exact_m = lines["exact_m"][rows]
-        degrees[0, rows], degrees[1, rows] = earth.projection(origin)(exact_m[:, 0], exact_m[:, 1], True)
-        degrees[2, rows], degrees[3, rows] = origin
-    return degrees
-
-
 @brief
-def _describe(lines: Table, degrees: Floats) -> None:
+def _describe(lines: Table) -> None:
     """Fill in each line's time, position and ellipse as they are published."""
-    for row in range(len(lines)):
-        line, north_deg = lines[row], 0.0
-        line["time_s"] = _rounded(line["exact_s"], TIME_DECIMALS)
-        if not np.isnan(line["exact_m"][0]):
-            lon, lat = degrees[0, row], degrees[1, row]
-            if not np.isnan(lat):
+    for line in lines:
+        line["time_s"], exact_m, north_deg = _rounded(line["exact_s"], TIME_DECIMALS), line["exact_m"], 0.0
+        if not np.isnan(exact_m[0]):
+            if not np.isnan(line["origin_lon"]):
+                lat, lon = lat_lon_at(line["origin_lon"], exact_m[0], exact_m[1] + line["origin_north_m"])
                 line["lat"], line["lon"] = _rounded(lat, DEGREE_DECIMALS), _rounded(lon, DEGREE_DECIMALS)
-                north_deg = _true_north_deg((degrees[2, row], degrees[3, row]), lat, lon)
+                north_deg = _true_north_deg((np.nan, line["origin_lon"]), lat, lon)
             _place(line, north_deg)
 
 

@@ -188,7 +188,7 @@ class FeedWriter:
             time_s, x_m, y_m, z_m, lat, lon, major_m, minor_m, azimuth_deg, earliest_s, latest_s, is_open,
             assumes_steady_link, confidence, source_db, incident, has_stayed, other, silence_s, span_s,
         ) = found  # fmt: skip
-        proposal, fix, previous, is_wide, _, now_s = wanted
+        proposal, fix, previous, now_s = wanted.proposal, wanted.fix, wanted.previous, wanted.now_s
         old, solved, ids = previous.location if previous else None, self._solved, proposal.report_ids
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
         event, ellipse, box_m, box = old.event if old else make_id("e", cursor), None, None, None
@@ -205,7 +205,7 @@ class FeedWriter:
                 proposal, name = replace(proposal, fix=None), name or make_id("i", cursor)
         is_doubted = fix and (
             frame.ties_unchecked
-            or is_wide
+            or wanted.is_wide
             or self._reasons.get(region) in _DOUBTING_REASONS
             or (frame.is_surveyed and solved.doubts_ties(self.labels.local_arrays(ids)))
         )

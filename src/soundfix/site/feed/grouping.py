@@ -11,8 +11,8 @@ import math
 import struct
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -79,7 +79,7 @@ Kin = Sequence[tuple[Location, int]]
 """The events that list a run's neighbouring reports, with how many each has, most first."""
 
 
-class Beside(NamedTuple):
+class Beside(msgspec.Struct, frozen=True, gc=False):
     """What an incident holds beside one of its lines."""
 
     event: str

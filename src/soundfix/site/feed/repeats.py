@@ -11,11 +11,11 @@ so such an event is published, and is marked if it has one of these signs:
 - It may be the echo of a shot, which then has another incident: see `doubts.py`.
 """
 
-from collections import deque
+from collections import OrderedDict, deque
+from collections.abc import Sequence
 from itertools import islice
 
 import numpy as np
-from cachetools import LRUCache
 
 from soundfix.feed.history import Revision
 from soundfix.locate.clutter.retriggers import LONGEST_GAP_S
@@ -59,8 +59,8 @@ class Repeats:
         """Fading counts of the shots that began an incident, and of those that followed one at once."""
         self._copies = list[Revision]()
         """The first lines that shared no array with the sound before them, oldest first."""
-        self._recent = LRUCache[str | None, deque[list[str]]](_RECENT_INCIDENTS)
-        """By incident: its newest sounds, each as the events that may be of it."""
+        self._recent = OrderedDict[str | None, deque[list[str]]]()
+        """By incident, least recent first: its newest sounds, each as the events that may be of it."""
 
     @property
     def pending(self) -> bool:
@@ -83,12 +83,13 @@ class Repeats:
                 self._num_first = _KEPT_SHARE * self._num_first + 1
                 self._num_second *= _KEPT_SHARE
             return not is_first
-        other, has_twin = self._published.events.get(beside.event), self._has_twin(new, beside.event)
+        arrays = set(self._arrays(new))
+        other, has_twin = self._published.events.get(beside.event), self._has_twin(new, arrays, beside.event)
         if beside.silence_s > _MOMENT_S or not (other and other.report_ids):
             return has_twin
         is_quick = line.kind == SHOT and beside.silence_s < LONGEST_GAP_S
         self._num_second += is_new_shot and is_quick and beside.span_s < _SAME_EVENT_S
-        if self._arrays(new).isdisjoint(self._arrays(other)):
+        if arrays.isdisjoint(self._arrays(other)):
             # The backfill compares the events that it finds for itself.
             is_live = line.published - (line.time or 0.0) < _SETTLED_S
             if is_first and is_live and beside.silence_s > _DEAF_S:
@@ -111,29 +112,33 @@ class Repeats:
         time_s, own = first.location.time or 0.0, self._published.events.get(first.location.event, first)
         others = self._published.between(time_s - _MOMENT_S, time_s + _MOMENT_S, thoroughly=False)
         return len(others) <= _MOST_UNSIFTED_EVENTS or any(
-            map(self._arrays(own).isdisjoint, map(self._arrays, _could_be_merged(own, others)))
+            map(set(self._arrays(own)).isdisjoint, map(self._arrays, _could_be_merged(own, others)))
         )
 
-    def _has_twin(self, new: Revision, beside: str) -> bool:
+    def _has_twin(self, new: Revision, arrays: set[int], beside: str) -> bool:
         """Note a line, and return whether it shares no array with one of its incident's recent sounds."""
-        line = new.location
-        if (sounds := self._recent.get(line.incident)) is None:
-            sounds = self._recent[line.incident] = deque([[beside]], _RECENT_SOUNDS)
-        if own := next((names for names in sounds if line.event in names), None):
-            return self._is_twin(new, own[: own.index(line.event)])
-        twins = next((names for names in reversed(sounds) if self._is_twin(new, names)), None)
-        if twins is None:
-            sounds.append([line.event])
-        else:
-            twins.append(line.event)
-        return twins is not None
+        line, recent = new.location, self._recent
+        sounds = recent[line.incident] = recent.pop(line.incident, None) or deque([[beside]], _RECENT_SOUNDS)
+        if len(recent) > _RECENT_INCIDENTS:
+            recent.popitem(last=False)
+        for names in sounds:
+            if line.event in names:
+                return self._is_twin(new, arrays, names[: names.index(line.event)])
+        for names in reversed(sounds):
+            if self._is_twin(new, arrays, names):
+                names.append(line.event)
+                return True
+        sounds.append([line.event])
+        return False
 
-    def _is_twin(self, new: Revision, names: list[str]) -> bool:
-        others = [each for each in map(self._published.events.get, names) if each and each.report_ids]
-        # A sound whose copies have been merged already lacks some of its arrays, as if it had another.
-        if not (others and len(others) == len(names) and _may_be_one(new, others[0])):
-            return False
-        return all(map(self._arrays(new).isdisjoint, map(self._arrays, others)))
+    def _is_twin(self, new: Revision, arrays: set[int], names: list[str]) -> bool:
+        for place, name in enumerate(names):
+            # A sound whose copies have been merged already lacks some of its arrays, as if it had another.
+            if not ((other := self._published.events.get(name)) and other.report_ids):
+                return False
+            if not ((place or _may_be_one(new, other)) and arrays.isdisjoint(self._arrays(other))):
+                return False
+        return bool(names)
 
     def _may_be_retriggers(self, new: Revision) -> bool:
         """A quiet site's arrays have had no time to show their habits, so each pair of events is judged."""
@@ -154,8 +159,8 @@ class Repeats:
         gaps_s = ones["array_time_s"][rows] - others["array_time_s"][other_rows]
         return len(gaps_s) >= _FEWEST_GAPS and np.median(np.abs(gaps_s - np.median(gaps_s))) > _ROUGH_GAP_S
 
-    def _arrays(self, line: Revision) -> set[int]:
-        return line.arrays or set(self._labels.arrays(line.report_ids).tolist())
+    def _arrays(self, line: Revision) -> Sequence[int]:
+        return line.listed_arrays or self._labels.arrays(line.report_ids).tolist()
 
 
 def _could_be_merged(one: Revision, others: list[Revision]) -> list[Revision]:

@@ -93,7 +93,7 @@ def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
     """Return which `REPORT` rows do not count."""
     found = is_reserve(reports)
     in_force = [each for each in withdrawals if not each.cancelled and each.number >= 0]
-    for each in in_force if found.any() else ():
+    for each in in_force if in_force and found.any() else ():
         found &= ~each.spares(reports["id"])
     for each in in_force:
         if (own := reports[each.column] == each.number).any():

@@ -138,19 +138,11 @@ class Ground:
             return reports
         return _renumbered(reports, self._read_numbers)
 
-    def own_reports(self, reports: Table) -> Table:
-        """Return those of some `REPORT` rows in local numbers that are of its own arrays."""
-        return reports if self.is_whole else _renumbered(reports, self._own_numbers)
-
     @cached_property
     def _read_numbers(self) -> Ints:
         """By the site's number: the local one, or UNNUMBERED if it is not read."""
         numbers = self._numbering.of(np.arange(self._numbering.arrays.max(initial=-1) + 2))
         return np.where(self.reads(numbers), numbers, UNNUMBERED)
-
-    @cached_property
-    def _own_numbers(self) -> Ints:
-        return np.where(self._own, np.arange(len(self._own)), UNNUMBERED)
 
     def narrow(self, calibration: Calibration) -> Calibration:
         """Return the calibration of the arrays that it reads and can use, in local numbers."""
