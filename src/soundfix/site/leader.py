@@ -7,7 +7,7 @@ has been published and which reports are still owed a look. A sound belongs to t
 
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import chain, compress, islice
 
@@ -32,6 +32,7 @@ from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refinements import Refinements, Solved
 from soundfix.site.feed.refit import in_place_of, refit
+from soundfix.site.feed.transactor import Deal
 from soundfix.site.feed.withdrawals import ScreenedArbiter, Withdrawn
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.health.regions import is_news
@@ -48,7 +49,7 @@ OPEN_S = 5.0
 _OF_NO_ARRAY = msgspec.msgpack.encode(Checkpoint(owns_from=UNNUMBERED))
 _LEAP_S = 5.0  # between two rounds of chores; the service's clock may have been set
 # A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
-_TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
+_TRACKS_A_STEP, _REFITS_A_STEP = 250, 1
 _FOLLOWED_A_STEP = 200  # Those that only stand for lines of the feed bring no news, and so come last.
 # Seconds of sounds may wait while frames join. Past so many refits in a step, the backfill locates the rest.
 _MOST_REFITS_A_STEP = 8
@@ -242,7 +243,7 @@ class Leader:
         """Say that the live locator has skipped some reports. Its open tracks go to the backfill."""
         self.backfill.owe(self._own_arrays(), self._progress[0][1], next_report_id, Why.MISSED)
         self._refinements.flush()
-        self._transactor.transact_each([])  # Work that has waited is the present arbiter's.
+        self._transactor.transact_each(())  # Work that has waited is the present arbiter's.
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
         self._live_arbiter, self._feed_writer.doubts.has_gap = self._new_arbiter(), True
 
@@ -382,28 +383,31 @@ class Leader:
         The newest come first, and those that are about to change. A withdrawal waits until all are done,
         since another track may have taken its event over.
         """
+        self._transactor.transact_each(())  # The refits of work that has waited do not count.
+        self._transactor.transact_each(chain.from_iterable(map(self._inherit, self._to_inherit(proposals))))
+        while self._disowned and not self._inherited:
+            self._transactor.transact(partial(self._live_arbiter.disown, self._disowned.pop()))
+
+    def _to_inherit(self, proposals: list[Proposal]) -> Iterator[Track]:
         inherited, most_refits = self._inherited, self._num_refits + _REFITS_A_STEP
         for number in chain.from_iterable((new.track, new.merged_into) for new in proposals):
             if number in inherited:
-                self._inherit(inherited.pop(number))
+                yield inherited.pop(number)
         newest = list(islice(reversed(inherited), _TRACKS_A_STEP * self._transactor.is_open))
         news = [number for number in newest if inherited[number].decided_s > self._tracks.followed_s]
         for number in reversed(news or newest[: 0 if len(self._tracks.waiting) else _FOLLOWED_A_STEP]):
-            self._inherit(inherited.pop(number))
+            yield inherited.pop(number)
             if self._num_refits >= most_refits:
                 break
-        while self._disowned and not inherited:
-            self._transactor.transact(partial(self._live_arbiter.disown, self._disowned.pop()))
 
-    def _inherit(self, track: Track) -> None:
+    def _inherit(self, track: Track) -> Iterator[Deal]:
         if track.decided_s <= self._tracks.followed_s:
             if not track.withdrawn:
-                self._transactor.transact(partial(self._live_arbiter.attach, track.proposal))
+                yield self._live_arbiter.attach, (track.proposal,), None
         elif track.withdrawn:
             self._disowned.append(track.proposal)
         else:
-            deal = self._follow, (track.proposal, track.solved), track.proposal.track
-            self._transactor.transact_each([deal])
+            yield self._follow, (track.proposal, track.solved), track.proposal.track
 
     def _follow_when_decided(self, proposal: Proposal, solved: Epoch) -> None:
         self._feed_writer.advance(proposal.decided_s)

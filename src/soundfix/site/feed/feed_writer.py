@@ -192,6 +192,7 @@ class FeedWriter:
         old, solved, ids = previous.location if previous else None, self._solved, proposal.report_ids
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
         event, ellipse, box_m, box = old.event if old else make_id("e", cursor), None, None, None
+        name: str | None
         if fix:
             if old and old.status == "located":
                 late = old.delayed or self._proves_late(old, time_s)

@@ -118,7 +118,9 @@ class Repeats:
     def _has_twin(self, new: Revision, arrays: set[int], beside: str) -> bool:
         """Note a line, and return whether it shares no array with one of its incident's recent sounds."""
         line, recent = new.location, self._recent
-        sounds = recent[line.incident] = recent.pop(line.incident, None) or deque([[beside]], _RECENT_SOUNDS)
+        if (sounds := recent.get(line.incident)) is None:
+            sounds = recent[line.incident] = deque([[beside]], _RECENT_SOUNDS)
+        recent.move_to_end(line.incident)
         if len(recent) > _RECENT_INCIDENTS:
             recent.popitem(last=False)
         for names in sounds:

@@ -107,11 +107,11 @@ class Transactor:
 
     def transact_each(self, deals: Iterable[Deal]) -> None:
         """Do the same for each of some deals. Those in a row with one kind of work may share a flush."""
-        self._waiting += deals
-        if not (self.is_open and self._waiting):
+        if not self.is_open:
+            self._waiting += deals
             return
         waiting, self._waiting, last_work = self._waiting, [], None
-        for deal in waiting:
+        for deal in chain(waiting, deals):
             if (work := deal[0]) != last_work:
                 last_work, _ = work, self._flush()
             work(*deal[1])
