@@ -23,7 +23,8 @@ from soundfix.locate.associate.intake import read
 from soundfix.locate.fit.ellipse import honest_covariance
 from soundfix.locate.fit.fuse import fit, start_among, weigh_members
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.state.memory import MAX_MEMBERS, Memory, empty_memory, with_room
+from soundfix.locate.state.memory import MAX_MEMBERS, Memory
+from soundfix.locate.state.room import empty_memory, with_room
 from soundfix.locate.state.scene import Scene, lay_out
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import Calibration, ClockIndex

@@ -6,7 +6,8 @@ import pytest
 from soundfix.locate.kernels.cache import LINE_BYTES, offset_of
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.state.heard import HEARD
-from soundfix.locate.state.memory import LISTENER, RECENT, empty_memory, heard_between, note_heard, with_room
+from soundfix.locate.state.memory import LISTENER
+from soundfix.locate.state.room import empty_memory, with_room
 from soundfix.locate.state.scene import MAX_NEAR, find_near, lay_out
 from tests.support.locate.forest import START_S, changed, forest
 
@@ -20,20 +21,10 @@ def test_every_row_of_the_large_tables_begins_a_line():
 
 @pytest.mark.parametrize(
     ("record", "field", "lines"),
-    [(HEARD, "z_m", 1), (HEARD, "across", 2), (HEARD, "surge_cue", 4), (LISTENER, "num_expected", 1)],
+    [(HEARD, "z_m", 1), (HEARD, "across", 2), (HEARD, "surge_cue", 4), (LISTENER, "expected", 1)],
 )
 def test_the_fields_that_are_read_together_fill_whole_lines(record, field, lines):
     assert offset_of(record, field) == lines * LINE_BYTES
-
-
-def test_a_ring_gives_what_a_scan_gives_though_reports_come_out_of_order():
-    rng, listener = np.random.default_rng(1), empty_memory(streaming=True).listeners[0]
-    times_s = np.arange(3 * RECENT) + rng.uniform(-4, 4, 3 * RECENT)
-    for count, time_s in enumerate(times_s, 1):
-        note_heard(listener, time_s, count)
-        from_s, until_s = np.sort(count + rng.uniform(-10, 10, 2))
-        found = [listener["heard"][place % RECENT] for place in heard_between(listener, from_s, until_s)]
-        assert found == [k + 1 for k in np.argsort(times_s[:count]) if from_s <= times_s[k] <= until_s]
 
 
 @pytest.mark.parametrize("shift_m", [0.0, 31_000.0])

@@ -7,7 +7,8 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.sources.bullets import aim_shot, stand_for
 from soundfix.locate.sources.cracks import has_rifles
-from soundfix.locate.state.memory import SHOT_STATE, STAND_IN, TRACK, empty_memory
+from soundfix.locate.state.memory import SHOT_STATE, STAND_IN, TRACK
+from soundfix.locate.state.room import empty_memory
 from soundfix.locate.state.scene import lay_out
 from soundfix.simulator.laws import CRACK
 from soundfix.simulator.truth import make_world

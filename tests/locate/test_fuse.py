@@ -9,7 +9,8 @@ from soundfix.locate.associate.starts import cross_rays, cross_times, directions
 from soundfix.locate.fit.fuse import fit, fold_in, remove_member, start_among
 from soundfix.locate.fit.measure import compare, held_out
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.state.memory import MAX_MEMBERS, empty_memory, with_room
+from soundfix.locate.state.memory import MAX_MEMBERS
+from soundfix.locate.state.room import empty_memory, with_room
 from soundfix.locate.state.scene import MAX_NEAR, find_near, lay_out
 from soundfix.model.calibration import ClockIndex
 from tests.support.locate.forest import SPEED_MPS, START_S, changed, forest, hear

@@ -307,7 +307,7 @@ def test_an_ellipse_holds_its_shot_though_each_hearer_has_moved_on_by_one_spot()
 
 
 def test_two_reports_that_agree_do_not_keep_the_rest_of_their_shot_from_an_alert(monkeypatch):
-    def pair_only(_scene, _memory, _workspace, reports, _rows, _times_s, now_s):
+    def pair_only(_scene, _memory, _workspace, reports, _rows, _times_s, now_s, _widen):
         ids = reports["id"][reports["kind"] == GUNSHOT].tolist()
         heard.extend(ids)
         if len(heard) - len(ids) < 2 <= len(heard):

@@ -229,24 +229,22 @@ def _found_at(kind: Any) -> _Vector:
     return _Vector(kind if isinstance(kind, types.Record | types.NestedArray) else _common(kind))
 
 
-def _read(context: Any, builder: Any, addresses: Any, kind: Any) -> Any:
+def _read(context: Any, builder: Any, addresses: Any, offset: int, kind: Any) -> Any:
+    """Read what lies so many bytes past each address, one by one. The instructions that gather are slower."""
     if isinstance(kind, types.Record | types.NestedArray):
-        return addresses
-    stored = ir.VectorType(context.get_data_type(kind), WIDTH)
-    pointers = builder.inttoptr(addresses, ir.VectorType(stored.element.as_pointer(), WIDTH))
-    name = f"llvm.masked.gather.v{WIDTH}{stored.element.intrinsic_name}.v{WIDTH}p0"
-    values = _intrinsic(
-        builder, name, stored, pointers, cgutils.int32_t(1), _FLAGS([1] * WIDTH), stored(None)
-    )
+        return builder.add(addresses, _INTEGERS([offset] * WIDTH))
+    values = ir.VectorType(context.get_data_type(kind), WIDTH)(None)
+    for lane in map(cgutils.int32_t, range(WIDTH)):
+        start = builder.inttoptr(builder.extract_element(addresses, lane), cgutils.voidptr_t)
+        place = builder.bitcast(
+            builder.gep(start, [cgutils.intp_t(offset)]), values.type.element.as_pointer()
+        )
+        values = builder.insert_element(values, builder.load(place, align=1), lane)
     if kind == types.boolean:
-        return builder.icmp_unsigned("!=", values, stored(None))
+        return builder.icmp_unsigned("!=", values, values.type(None))
     return (
         builder.fpext(values, _FLOATS) if isinstance(kind, types.Float) else builder.sext(values, _INTEGERS)
     )
-
-
-def _moved(builder: Any, addresses: Any, offset: int) -> Any:
-    return builder.add(addresses, _INTEGERS([offset] * WIDTH))
 
 
 @infer
@@ -265,10 +263,8 @@ class _Field(AbstractTemplate):  # type: ignore[misc]
 def _lower_field(context: Any, builder: Any, form: Any, values: Any) -> Any:
     of, (addresses, key) = form.args[0].of, values
     if isinstance(key, str):
-        return _read(context, builder, _moved(builder, addresses, of.offset(key)), of.typeof(key))
-    return _read(
-        context, builder, _moved(builder, addresses, range(*of.shape)[key] * of.strides[0]), of.dtype
-    )
+        return _read(context, builder, addresses, of.offset(key), of.typeof(key))
+    return _read(context, builder, addresses, range(*of.shape)[key] * of.strides[0], of.dtype)
 
 
 @type_callable(operator.getitem)  # type: ignore[untyped-decorator]
@@ -292,7 +288,7 @@ def _lower_look_up(context: Any, builder: Any, form: Any, values: Any) -> Any:
     if form.args[0].layout == "C":
         stride = _INTEGERS([context.get_abi_sizeof(context.get_data_type(form.args[0].dtype))] * WIDTH)
     indices = builder.select(builder.icmp_unsigned("<", values[1], last), values[1], last)
-    return _read(context, builder, builder.add(start, builder.mul(indices, stride)), form.args[0].dtype)
+    return _read(context, builder, builder.add(start, builder.mul(indices, stride)), 0, form.args[0].dtype)
 
 
 @type_callable(repeated)  # type: ignore[untyped-decorator]

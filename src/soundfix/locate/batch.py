@@ -6,15 +6,16 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from soundfix.locate.associate.tracks import refit
 from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.drive import drive
-from soundfix.locate.fit.fuse import fit
 from soundfix.locate.fit.measure import compare, leverage, robust_weights
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.locate.publish import published_covariance
-from soundfix.locate.state.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
+from soundfix.locate.state.memory import NOBODY, RETENTION_S, Memory, at
+from soundfix.locate.state.room import empty_memory, with_room
 from soundfix.locate.state.scene import Scene, lay_out
 from soundfix.locate.sustained.handover import NO_RUNS, resume, sounding
 from soundfix.locate.sustained.workspace import Workspace
@@ -179,7 +180,7 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         track, sound = memory.tracks[serials[index]], sounds[index]
         if is_on_quiet_site(track) and track["source"][0] != track["fitted_at"][0]:
             # Late reports have moved it since its last fit, and on vague clocks its covariance is then stale.
-            fit(scene, memory, track)
+            refit(scene, memory, track)
         sound["time_s"], sound["kind"], sound["region"] = track["source"][3], track["kind"], track["region"]
         sound["support"], sound["log_odds"] = track["count"], track["odds"]
         for axis in range(3):

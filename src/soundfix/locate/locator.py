@@ -14,14 +14,8 @@ from soundfix.locate import habits
 from soundfix.locate.drive import drive
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
-from soundfix.locate.state.memory import (
-    HORIZON_S,
-    REFUSALS,
-    RETENTION_S,
-    empty_memory,
-    space_for,
-    with_room,
-)
+from soundfix.locate.state.memory import HORIZON_S, REFUSALS, RETENTION_S, Memory
+from soundfix.locate.state.room import MOST_REPORTS, empty_memory, with_room
 from soundfix.locate.state.scene import Scene, lay_out, steady_arrays
 from soundfix.locate.state.told import Told, tabulate
 from soundfix.locate.stream import follow_rows, read_again
@@ -31,10 +25,10 @@ from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, State
 from soundfix.model.numbering import UNNUMBERED, Numbering, arrays_known
 from soundfix.model.tables import counterparts, rows_of
 
-# Room for each array to send a few reports a second, and for a busy camp on a small site.
-_REPORTS_PER_ARRAY = 64
-_REPORT_ROOM = (2**15, 2**18)
-_SPARE_ARRAYS = 20_000  # So many more can be taken in without moving the others, which would pause the feed.
+# The rings begin with room for the first number of reports from each array, since a report settles only when
+# its array makes the next. They grow with the load, up to the second, which is a few a second.
+_REPORTS_PER_ARRAY = (2, 64)
+_LEAST_REPORTS = 2**15  # This is room for a busy camp on a small site.
 _DEFAULTS = LocatorOptions()
 
 
@@ -70,7 +64,6 @@ class Locator:
         self._share = share
         self._options = options
         self._memory = empty_memory(streaming=True)
-        self._space = self._memory.listeners
         self._workspace = Workspace()
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
@@ -101,12 +94,13 @@ class Locator:
         """Do the rest. The setting must come from a locator whose calibration was this one's."""
         self._scene, self._frames, self._clocks = setting.scene, setting.frames, setting.clocks
         self._numbering, num_arrays = setting.numbering, len(setting.usable)
-        room = int(np.clip(_REPORTS_PER_ARRAY * len(setting.scene.posts) * self._share, *_REPORT_ROOM))
+        rooms = np.multiply(_REPORTS_PER_ARRAY, len(setting.scene.posts) * self._share)
+        room, self._memory.scratch["most_reports"] = (
+            rooms.clip(_LEAST_REPORTS, MOST_REPORTS).astype(int).tolist()
+        )
         degraded = np.isin(setting.scene.regions["number"], self._degraded_numbers)
         memory = self._memory._replace(degraded=degraded)
-        if num_arrays > len(self._space):
-            self._space = space_for(memory.listeners, num_arrays + _SPARE_ARRAYS)
-        self._memory = memory = with_room(memory, num_arrays, room, self._space)
+        self._memory = memory = with_room(memory, num_arrays, room)
         memory.listeners["usable"] = _padded(setting.usable, len(memory.listeners), False)
         for records in (memory.runs, memory.tracks, memory.heard):
             slots = follow_rows(records, setting.placement_rows, setting.scene.placements, setting.steady)
@@ -173,12 +167,17 @@ class Locator:
         return {cause: int(self._memory.scratch[cause]) for cause in REFUSALS}
 
     def _drive(self, reports: Table, now_s: float) -> list[Proposal]:
-        memory, reports = self._memory, np.ascontiguousarray(self._numbering.reports(reports))
-        clock_rows, times_s = self._clocks.read(reports)
-        proposals = drive(self._scene, memory, self._workspace, reports, clock_rows, times_s, float(now_s))
-        deadline_s = memory.deadlines["due_s"][0] if memory.scratch["num_deadlines"] else math.inf
-        self._next_deadline_s = float(min(deadline_s, memory.scratch["sweep_s"]))
+        reports = np.ascontiguousarray(self._numbering.reports(reports))
+        read = reports, *self._clocks.read(reports)
+        proposals = drive(self._scene, self._memory, self._workspace, *read, float(now_s), self._widen)
+        deadlines, scratch = self._memory.deadlines, self._memory.scratch
+        deadline_s = deadlines.item(0)[0] if scratch["num_deadlines"] else math.inf
+        self._next_deadline_s = min(deadline_s, float(scratch["sweep_s"]))
         return proposals
+
+    def _widen(self, memory: Memory) -> Memory:
+        self._memory = with_room(memory, 0, 2 * len(memory.heard))
+        return self._memory
 
 
 def count_arrays(calibration: Calibration) -> int:

@@ -42,6 +42,7 @@ from soundfix.locate.sources.onsets import FEWEST_AIMED, allow_for_run, is_in_be
 from soundfix.locate.sources.readings import allow_for_cracks, weigh_readings
 from soundfix.locate.sources.sky import may_be_sky
 from soundfix.locate.sources.tails import is_tail
+from soundfix.locate.state.holds import unname
 from soundfix.locate.state.memory import LINE, MAX_MEMBERS, NOBODY, RETENTION_S, RIVALS_LINE, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.model.report import GUNSHOT_KIND
@@ -194,7 +195,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     if not memory.scratch["streaming"]:
         # Nothing has been said of it yet, so its last judgement is the one that counts.
         if may_be_sky(scene, memory, track) or _is_unproven(scene, memory, track):
-            track["number"] = NOBODY
+            unname(memory, track)
         elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
         return

@@ -14,21 +14,19 @@ from soundfix.locate.associate.tracks import adopt, check, follow_up, join, move
 from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
 from soundfix.locate.clutter.clutter_features import note_member
 from soundfix.locate.clutter.clutter_rates import clear_strays, note_stray, sum_clutter
+from soundfix.locate.coming import fetch_coming
 from soundfix.locate.fit.measure import arrival
-from soundfix.locate.kernels.ahead import TRACK_LINES, fetch_coming, fetch_tracks
+from soundfix.locate.kernels.ahead import TRACK_LINES, fetch_tracks
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.kernels.reference import by_reference
 from soundfix.locate.state.deadlines import pop_deadline
-from soundfix.locate.state.memory import (
-    AWAITED,
-    NOBODY,
-    PROPOSALS_PER_STEP,
-    Memory,
-    at,
-    expected_between,
-)
+from soundfix.locate.state.memory import LOOK_BACK_S, NOBODY, PROPOSALS_PER_STEP, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    expected_between,
+    serial_at,
+)
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled, compiled_whole
@@ -43,8 +41,8 @@ def advance(
 ) -> int:
     """Take the reports from `first` on, and then the deadlines up to `now_s`.
 
-    Stop early if the proposals need emptying or a sweep is due. Return the next report to take, or one more
-    than their number when all is done.
+    Stop early if the proposals need emptying, a sweep is due or the rings want room. Return the next report
+    to take, or one more than their number when all is done.
     """
     return _advance(by_reference(scene), by_reference(memory), reports, clock_rows, times_s, first, now_s)
 
@@ -71,7 +69,10 @@ def _advance(
             break
         elif index < len(reports):
             scratch["now_s"] = max(scratch["now_s"], next_s)
-            fetch_coming(scene, memory, reports, clock_rows, index)
+            scratch["wants_room"] = _wants_room(memory)
+            if scratch["wants_room"]:
+                break
+            fetch_coming(scene, memory, reports, clock_rows, times_s, index)
             serial = admit(scene, memory, reports[index], clock_rows[index], times_s[index])
             if serial != NOBODY:
                 _explain(scene, memory, at(memory.heard, serial))
@@ -80,6 +81,15 @@ def _advance(
         else:
             return index + 1
     return index
+
+
+@kernel
+def _wants_room(memory: Memory) -> bool:
+    """Return whether the rings should grow before the next report takes the slot of an earlier one."""
+    serial = memory.scratch["last_heard"] + 1
+    if len(memory.heard) >= memory.scratch["most_reports"] or at(memory.heard, serial)["serial"] == NOBODY:
+        return False
+    return bool(at(memory.reports, serial)["received_s"] > memory.scratch["now_s"] - LOOK_BACK_S)
 
 
 @kernel
@@ -116,10 +126,10 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
     best, best_gain, best_surplus = NOBODY, 0.0, 0.0
     span_s = _ANNOUNCED_SLACK_S + 8 * listener["clock_sigma_s"]
-    places = expected_between(listener, time_s - span_s, time_s + span_s)
-    fetch_tracks(memory, listener, places)
+    places = expected_between(memory, listener, time_s - span_s, time_s + span_s)
+    fetch_tracks(memory, places)
     for place in places:
-        serial = listener["expected"][place % AWAITED]
+        serial = serial_at(memory, place)
         track = at(memory.tracks, serial)
         if track["serial"] != serial or track["frame"] != heard["frame"]:
             continue

@@ -25,8 +25,12 @@ from soundfix.locate.associate.volleys import (
 from soundfix.locate.fit.loudness import is_called_shot
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between, is_listening
+from soundfix.locate.state.memory import NOBODY, Memory, at, is_listening
 from soundfix.locate.state.scene import Scene, find_near
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 
 _UNAIMED_SHARE = 1 / 3  # Chance picks the arrays that have no heading, since their directions cannot object.
@@ -141,9 +145,9 @@ def _has_picked_labels(scene: Scene, memory: Memory, track: Record) -> bool:
     for index in range(scratch["num_near"]):
         post = scene.posts[scratch["near"][index]]
         listener, due_s = memory.listeners[post["array"]], arrival(track, post)[1]
-        places, has_shot = heard_between(listener, due_s - _TIMELY_S, due_s + _TIMELY_S), False
+        places, has_shot = heard_between(memory, listener, due_s - _TIMELY_S, due_s + _TIMELY_S), False
         for place in places:
-            has_shot |= at(memory.heard, listener["heard"][place % RECENT])["kind"] == GUNSHOT_KIND
+            has_shot |= at(memory.heard, serial_at(memory, place))["kind"] == GUNSHOT_KIND
         count, num_shots = count + (len(places) > 0), num_shots + has_shot
     return num_shots < _LEAST_SHOT_SHARE * count
 
@@ -190,8 +194,8 @@ def _strays_hz(scene: Scene, memory: Memory, track: Record, are_alike: bool) -> 
         post = scene.posts[scratch["near"][index]]
         listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
         passing_s = _PASSING_S if is_shot and range_m < LAST_HEARD * track["half_range_m"] else 0.0
-        for place in heard_between(listener, time_s - _AROUND_S, time_s + _AROUND_S):
-            other = at(memory.heard, listener["heard"][place % RECENT])
+        for place in heard_between(memory, listener, time_s - _AROUND_S, time_s + _AROUND_S):
+            other = at(memory.heard, serial_at(memory, place))
             is_own = abs(other["time_s"] - due_s) < passing_s or _has_source(memory, track, other)
             is_own = is_own or is_later_round(memory, other)
             is_echo = other["echo_hz"] > max(other["clutter_hz"], least_echo_hz) or other["retrigger"] > 0
@@ -260,8 +264,8 @@ def _goes_on(memory: Memory, track: Record) -> bool:
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         listener, time_s, has_more = memory.listeners[heard["array"]], heard["time_s"], False
-        for place in heard_between(listener, time_s - _AROUND_S, time_s + _AROUND_S):
-            other = at(memory.heard, listener["heard"][place % RECENT])
+        for place in heard_between(memory, listener, time_s - _AROUND_S, time_s + _AROUND_S):
+            other = at(memory.heard, serial_at(memory, place))
             if may_be_two_shots(heard, other):
                 if is_in_step(memory, track, other["time_s"] - time_s):
                     return False
@@ -304,11 +308,11 @@ def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> boo
             slack_s = min(
                 3 * math.sqrt(listener["clock_sigma_s"] ** 2 + track["covariance"][3, 3]), _TIMELY_S
             )
-            has_heard_it = len(heard_between(listener, due_s - slack_s, due_s + slack_s)) > 0
+            has_heard_it = len(heard_between(memory, listener, due_s - slack_s, due_s + slack_s)) > 0
             num_outsiders += 1
             if not (has_heard_it and may_carry):
-                for place in heard_between(listener, due_s - _AROUND_S, due_s + _AROUND_S):
-                    other = at(memory.heard, listener["heard"][place % RECENT])
+                for place in heard_between(memory, listener, due_s - _AROUND_S, due_s + _AROUND_S):
+                    other = at(memory.heard, serial_at(memory, place))
                     is_alike = other["kind"] == track["kind"] or not is_known
                     if is_alike and not (is_shot and _has_source(memory, track, other)):
                         num_reporting += 1

@@ -7,10 +7,13 @@ report by report and know neither, so both are judged by how many sounds have la
 
 import math
 
-from soundfix.locate.associate.evidence import nearest_listener, neighbours
+from soundfix.locate.associate.evidence import find_nearby, nearest_listener
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at, heard_between
+from soundfix.locate.state.memory import NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+)
 
 LONE_HZ = 0.4
 """One gun or one revving saw makes sounds at up to this rate, and they do not overlap each other."""
@@ -39,14 +42,11 @@ _IN_TIME_S, _LATE_S = 1.95, 2.0
 @kernel
 def crowd_hz(scene: Scene, memory: Memory, track: Record, radius_m: float) -> float:
     """Return the rate at which other sounds have lately been located within this distance of a track."""
-    count, source = 0, track["source"]
-    serials, places = neighbours(scene, memory, track, _LATELY_S, 0.0)
-    for place in places:
-        serial = serials[place % AWAITED]
+    count = 0
+    for index in range(find_nearby(scene, memory, track, (_LATELY_S, 0.0), radius_m**2)):
+        serial = memory.scratch["nearby"][index]
         other = at(memory.tracks, serial)
-        if other["serial"] == serial and other["number"] not in (NOBODY, track["number"]):
-            apart_m2 = (source[0] - other["source"][0]) ** 2 + (source[1] - other["source"][1]) ** 2
-            count += apart_m2 < radius_m**2
+        count += other["serial"] == serial and other["number"] not in (NOBODY, track["number"])
     return count / _LATELY_S
 
 
@@ -104,5 +104,5 @@ def are_doubled(memory: Memory, track: Record) -> bool:
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
-        count += len(heard_between(listener, time_s - _OVERLAP_S, time_s + _OVERLAP_S)) > 1
+        count += len(heard_between(memory, listener, time_s - _OVERLAP_S, time_s + _OVERLAP_S)) > 1
     return bool(2 * count >= track["count"])

@@ -15,19 +15,13 @@ from soundfix.locate.fit.measure import arrival, compare, foreseen, log_odds
 from soundfix.locate.kernels.ahead import WHOLE_LINES
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import (
-    AWAITED,
-    MAX_MEMBERS,
-    NOBODY,
-    RECENT,
-    Memory,
-    at,
-    heard_between,
-)
+from soundfix.locate.state.memory import MAX_MEMBERS, NOBODY, YOUNG, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 
-YOUNG = 4
-"""A track with no more members than this may still be a mistake, so all its reports are open to rivals."""
 # A triple whose own agreement is this far short of a birth is not worth gathering for. Times alone say
 # little until there are more than three, so each report without a direction earns it more patience.
 _HOPE, _HOPE_PER_BLIND = 1.0, 4.0
@@ -55,9 +49,9 @@ def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tu
     listener, arrival_s = memory.listeners[post["array"]], arrival(track, post)[1]
     span_s = window_s(track, listener)
     best, best_gain = NOBODY, scene.options["join_odds"]
-    places = heard_between(listener, arrival_s - span_s, arrival_s + span_s)
+    places = heard_between(memory, listener, arrival_s - span_s, arrival_s + span_s)
     for place in places:
-        fetch(at(memory.heard, listener["heard"][place % RECENT]), WHOLE_LINES)
+        fetch(at(memory.heard, serial_at(memory, place)), WHOLE_LINES)
     if (
         not len(places)
         or track["count"] == MAX_MEMBERS
@@ -65,7 +59,7 @@ def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tu
     ):
         return best, best_gain
     for place in places:
-        serial = listener["heard"][place % RECENT]
+        serial = serial_at(memory, place)
         heard = at(memory.heard, serial)
         if is_readable(heard, serial, track["frame"]):
             gain = gain_by_joining(scene.laws, track, heard)
@@ -135,9 +129,8 @@ def absorb_twin(scene: Scene, memory: Memory) -> bool:
     """Join the second draft with a track beside it if one sound explains both better, and say so."""
     union, draft = memory.drafts[0], memory.drafts[1]
     reach_m2 = _TWIN_M**2 + _TWIN_SIGMAS**2 * (draft["covariance"][0, 0] + draft["covariance"][1, 1])
-    serials, places = neighbours(scene, memory, draft, 2 * _TWIN_S, 2 * _TWIN_S)
-    for place in places:
-        serial = serials[place % AWAITED]
+    for place in neighbours(scene, memory, draft, 2 * _TWIN_S, 2 * _TWIN_S):
+        serial = serial_at(memory, place)
         other = at(memory.tracks, serial)
         if other["serial"] != serial or 2 * shared_members(memory, draft, serial) > other["count"]:
             continue

@@ -10,6 +10,7 @@ import math
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.proposal import Sort
 from soundfix.locate.state.deadlines import push_deadline
+from soundfix.locate.state.holds import unname
 from soundfix.locate.state.memory import NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
 
@@ -110,14 +111,15 @@ def _unname_bearer(memory: Memory, number: int) -> None:
     event = at(memory.events, number)
     bearer = at(memory.tracks, event["track"])
     if bearer["number"] == number:
-        bearer["number"] = NOBODY
+        unname(memory, bearer)
     event["track"] = NOBODY
 
 
 @kernel
 def orphan(scene: Scene, memory: Memory, track: Record) -> None:
     """Take a track's event from it, if it has one."""
-    number, track["number"] = track["number"], NOBODY
+    number = track["number"]
+    unname(memory, track)
     if number == NOBODY or not memory.scratch["streaming"]:
         return
     event = at(memory.events, number)
@@ -134,7 +136,7 @@ def abandon(memory: Memory, track: Record) -> None:
     event = at(memory.events, track["number"])
     if event["number"] == track["number"]:
         event["line"] = NOBODY
-    track["number"] = NOBODY
+    unname(memory, track)
 
 
 @kernel

@@ -17,24 +17,32 @@ from soundfix.locate.clutter.singers import chorus
 from soundfix.locate.fit.compared import compared
 from soundfix.locate.fit.fuse import ground_row
 from soundfix.locate.fit.measure import Row, arrival, cue_density, detection, log_odds, spread
-from soundfix.locate.kernels.ahead import fetch_rings, fetch_tracks
+from soundfix.locate.kernels.ahead import (
+    SOURCE_LINES,
+    WITNESS_LINES,
+    fetch_expected,
+    fetch_listeners,
+    fetch_timelines,
+    fetch_tracks,
+)
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.revs import revs_hz_per_m2
 from soundfix.locate.state.memory import (
-    AWAITED,
     CALM_CARRY,
     CARRIES,
     NOBODY,
-    RECENT,
     Memory,
     at,
-    expected_between,
-    heard_between,
     is_listening,
 )
 from soundfix.locate.state.scene import REACH, Scene, find_near, label_odds
-from soundfix.model.arrays import Ints
+from soundfix.locate.state.timelines import (
+    expected_between,
+    heard_between,
+    serial_at,
+    time_at,
+)
 from soundfix.model.report import GUNSHOT_KIND
 
 LAST_HEARD = 1.8
@@ -142,7 +150,8 @@ def _find_within(scene: Scene, memory: Memory, track: Record, reached_m: float) 
     scratch["num_near"] = find_near(
         scene, track["frame"], track["source"], _WITNESSES, radii_m, scratch["near"]
     )
-    fetch_rings(scene, memory, scratch["num_near"], track["source"][3])
+    fetch_listeners(scene, memory, scratch["num_near"], WITNESS_LINES)
+    fetch_timelines(scene, memory, scratch["num_near"], track["source"][3])
 
 
 @kernel
@@ -220,18 +229,41 @@ def nearest_listener(scene: Scene, memory: Memory, track: Record) -> Record:
 
 
 @kernel
-def neighbours(
-    scene: Scene, memory: Memory, track: Record, before_s: float, after_s: float
-) -> tuple[Ints, range]:
-    """Return the ring of sounds expected at the track's nearest member, and its places about this sound."""
+def neighbours(scene: Scene, memory: Memory, track: Record, before_s: float, after_s: float) -> range:
+    """Return the places of the sounds that are due at the track's nearest member about when this one is."""
+    places = _places_about(scene, memory, track, before_s, after_s)
+    for place in places:
+        fetch(at(memory.tracks, serial_at(memory, place)), 1)
+    return places
+
+
+@kernel
+def find_nearby(
+    scene: Scene, memory: Memory, track: Record, span_s: tuple[float, float], radius_m2: float
+) -> int:
+    """Put in `scratch` the serials of the `neighbours` within a radius, and return their number."""
+    nearby, count, (x_m, y_m) = memory.scratch["nearby"], 0, (track["source"][0], track["source"][1])
+    for place in _places_about(scene, memory, track, *span_s):
+        serial = nearby[count] = serial_at(memory, place)
+        spot = at(memory.spots, serial)
+        count += (x_m - spot["x_m"]) ** 2 + (y_m - spot["y_m"]) ** 2 < radius_m2
+    for index in range(count):
+        fetch(at(memory.tracks, nearby[index]), SOURCE_LINES)
+    return count
+
+
+@kernel
+def _places_about(scene: Scene, memory: Memory, track: Record, before_s: float, after_s: float) -> range:
     listener = nearest_listener(scene, memory, track)
     time_s = track["source"][3] + track["nearest_m"] / track["speed_mps"]
-    places = expected_between(listener, time_s - before_s, time_s + after_s)
-    middle = expected_between(listener, time_s, time_s).stop
-    places = range(max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS))
-    for place in places:
-        fetch(at(memory.tracks, listener["expected"][place % AWAITED]), 1)
-    return listener["expected"], places
+    fetch_expected(memory, listener, memory.scratch["now_s"] - time_s + before_s)
+    places = expected_between(memory, listener, time_s - before_s, time_s + after_s)
+    if len(places) > _MOST_NEIGHBOURS:
+        middle = expected_between(memory, listener, time_s, time_s).stop
+        places = range(
+            max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS)
+        )
+    return places
 
 
 @kernel
@@ -258,10 +290,10 @@ def _images_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     """
     rate, source, covariance = 0.0, track["source"], track["covariance"]
     place_var = covariance[0, 0] + covariance[1, 1]
-    serials, places = neighbours(scene, memory, track, 2 * ECHO_WINDOW_S, _IMAGE_LEAD_S)
-    fetch_tracks(memory, nearest_listener(scene, memory, track), places)
+    places = neighbours(scene, memory, track, 2 * ECHO_WINDOW_S, _IMAGE_LEAD_S)
+    fetch_tracks(memory, places)
     for place in places:
-        serial = serials[place % AWAITED]
+        serial = serial_at(memory, place)
         other = at(memory.tracks, serial)
         if other["serial"] != serial or other["number"] == NOBODY or not could_be_image(track, other):
             continue
@@ -320,17 +352,14 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     rate += revs_hz_per_m2(scene, memory, array, track["family"], source[0], source[1])
     raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
     known_s = _BOUT_WINDOW_S if raining else _KNOWN_FOR_S
-    # Routine fits are alike, so most others can be passed over before their covariance is read.
+    # Routine fits are alike, so most others can be passed over without being fetched.
     far_m2 = _FAR_SIGMAS**2 * (2 * (covariance[0, 0] + covariance[1, 1] + _SPOT_VAR_M2) + _CAMP_M**2)
     far_m2 = far_m2 if is_routine(scene, memory, track) else math.inf
-    serials, places = neighbours(scene, memory, track, known_s, _KNOWN_FOR_S)
-    for place in places:
-        serial = serials[place % AWAITED]
+    for index in range(find_nearby(scene, memory, track, (known_s, _KNOWN_FOR_S), far_m2)):
+        serial = memory.scratch["nearby"][index]
         other = at(memory.tracks, serial)
         x_m, y_m = source[0] - other["source"][0], source[1] - other["source"][1]
-        if not (x_m**2 + y_m**2 < far_m2) & (other["serial"] == serial) & (serial != track["serial"]):
-            continue
-        if not _vouches(memory, other, track):
+        if other["serial"] != serial or serial == track["serial"] or not _vouches(memory, other, track):
             continue
         xx = covariance[0, 0] + other["covariance"][0, 0] + _SPOT_VAR_M2
         xy = covariance[0, 1] + other["covariance"][0, 1]
@@ -398,7 +427,7 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
                 due, factor, most = 1.0, _UNBROKEN_DETECTION, _MOST_UNBROKEN
             elif missing == 1:
                 due *= _BROKEN_WEIGHT
-        due *= _awake(listener, arrival_s, track["onset_var"])
+        due *= _awake(memory, listener, arrival_s, track["onset_var"])
         relative_range = range_m / (track["half_range_m"] * post["range_scale"])
         chances *= 1 - due * min(factor * detection(laws, relative_range * per_carry), most)
     chance = total(chances) + 1e-300
@@ -407,15 +436,15 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
 
 
 @kernel
-def _awake(listener: Record, arrival_s: float, onset_var: float) -> float:
+def _awake(memory: Memory, listener: Record, arrival_s: float, onset_var: float) -> float:
     """Return the chance that no report had just made an array deaf when a sound reached it.
 
     One at the same moment is as likely to have come after. So two sounds cannot each excuse the other.
     """
     awake, dead_s = 1.0, listener["dead_s"]
     blur_s = _BLUR_SIGMAS * math.sqrt(onset_var + listener["clock_sigma_s"] ** 2)
-    for place in heard_between(listener, arrival_s - dead_s - 2 * blur_s, arrival_s + 2 * blur_s):
-        lead_s = arrival_s - listener["heard_s"][place % RECENT]
+    for place in heard_between(memory, listener, arrival_s - dead_s - 2 * blur_s, arrival_s + 2 * blur_s):
+        lead_s = arrival_s - time_at(memory, place)
         deaf = (math.erf(lead_s / blur_s) - math.erf((lead_s - dead_s) / blur_s)) / 2
         awake *= 1 - (1 - _BUSY_WEIGHT) * deaf
     return awake

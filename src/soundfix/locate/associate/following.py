@@ -7,7 +7,7 @@ it join a track, and learns from the tracks that close. So it can go on by itsel
 from soundfix.locate.associate.drafts import is_readable
 from soundfix.locate.associate.events import abandon, inheritance, name, retract, revise
 from soundfix.locate.associate.evidence import agreement, find_due_witnesses, pass_verdict
-from soundfix.locate.associate.tracks import adopt, dissolve, gather, take_from_any
+from soundfix.locate.associate.tracks import adopt, dissolve, gather, refit, take_from_any
 from soundfix.locate.clutter.clutter_rates import clear_strays
 from soundfix.locate.fit.fuse import fit, start, weigh_members
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -34,7 +34,7 @@ def take_told(scene: Scene, memory: Memory, told: Record) -> None:
     track = at(memory.tracks, serial)
     for k in range(line["count"]):
         take_from_any(scene, memory, track, at(memory.heard, line["members"][k]))
-    fit(scene, memory, track)
+    refit(scene, memory, track)
     name(memory, track, number)
     at(memory.events, number)["born_s"] = track["born_s"]
     _propose(memory, track, line, told)

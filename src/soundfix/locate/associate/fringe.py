@@ -9,8 +9,12 @@ from soundfix.locate.associate.drafts import count_clashes
 from soundfix.locate.associate.evidence import find_witnesses
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at, expected_between
+from soundfix.locate.state.memory import NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    expected_between,
+    serial_at,
+)
 
 # Two sounds that overlap share the near arrays between them. A fringe is this many times as far out.
 _FARTHER = 1.4
@@ -38,8 +42,8 @@ def is_fringe(scene: Scene, memory: Memory, track: Record) -> bool:
     if array == NOBODY:
         return False
     listener = memory.listeners[array]
-    for place in expected_between(listener, due_s - _MOST_APART_S, due_s + _MOST_APART_S):
-        serial = listener["expected"][place % AWAITED]
+    for place in expected_between(memory, listener, due_s - _MOST_APART_S, due_s + _MOST_APART_S):
+        serial = serial_at(memory, place)
         other = at(memory.tracks, serial)
         known = other["serial"] == serial and other["number"] != NOBODY and serial != track["serial"]
         if known and other["frame"] == track["frame"] and _is_same_sound(memory, track, other):

@@ -13,19 +13,15 @@ from soundfix.locate.clutter.misprints import may_be_misprinted, misprint_hz
 from soundfix.locate.clutter.strays import stray_focus
 from soundfix.locate.fit.measure import arrival, bearing_odds, note_direction
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import (
-    AWAITED,
-    HORIZON_S,
-    LEAST_RETENTION_S,
-    NOBODY,
-    RECENT,
-    Memory,
-    at,
+from soundfix.locate.state.memory import HORIZON_S, LEAST_RETENTION_S, NOBODY, Memory, at
+from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
     expected_between,
     heard_between,
     note_heard,
+    serial_at,
+    time_at,
 )
-from soundfix.locate.state.scene import Scene
 from soundfix.model.calibration import NO_ROW, has_heading
 from soundfix.model.report import HEARTBEAT_KIND
 
@@ -33,7 +29,8 @@ from soundfix.model.report import HEARTBEAT_KIND
 _MOST_REPORTS_HZ, _LONGEST_BURST = 30.0, 200.0
 # An unknown sound is less likely than a known one by this much, because no other array has shown it.
 _UNSEEN_SHARE = 0.55
-_REPEAT_WINDOW_S = 8.0
+REPEAT_WINDOW_S = 8.0
+"""A report may repeat those that its array has made within this time."""
 # Near enough to turn an array's error of position into one of time.
 _USUAL_SPEED_MPS = 340.0
 # A track may have moved since it said when to expect it, so one that seems a little later is asked too.
@@ -81,10 +78,10 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     heard["repeat_hz"] = _expected_repeats_hz(memory, heard)
     heard["misprint_hz"] = misprint_hz(scratch, report, time_s) if is_doubted else 0.0
     heard["lasting_hz"] = lasting_hz(scene, memory, heard, NOBODY)
-    learn_dead_time(scene.laws, listener, time_s)
+    learn_dead_time(scene.laws, memory, listener, time_s)
     mark_retriggers(scene, memory, heard)
     note_gap(scene, memory, heard)
-    note_heard(listener, time_s, serial)
+    note_heard(memory, listener, time_s, serial)
     note_rounds(memory, heard)
     listener["clock_sigma_s"] = math.sqrt(heard["clock_var"] + heard["position_var"] / _USUAL_SPEED_MPS**2)
     return NOBODY if heard["retrigger"] else int(serial)
@@ -92,7 +89,8 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
 
 @kernel
 def _is_allowed(listener: Record, now_s: float) -> bool:
-    earned = _MOST_REPORTS_HZ * (now_s - listener["allowance_s"]) if listener["num_heard"] else _LONGEST_BURST
+    has_reported = listener["newest_s"] > -math.inf
+    earned = _MOST_REPORTS_HZ * (now_s - listener["allowance_s"]) if has_reported else _LONGEST_BURST
     listener["allowance"], listener["allowance_s"] = (
         min(listener["allowance"] + earned, _LONGEST_BURST),
         now_s,
@@ -138,9 +136,9 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
 def _expected_echoes_hz(scene: Scene, memory: Memory, heard: Record) -> float:
     listener, rate_hz = memory.listeners[heard["array"]], 0.0
     time_s = heard["time_s"]
-    for place in expected_between(listener, time_s - ECHO_WINDOW_S, time_s + _ECHO_SLACK_S):
-        track = at(memory.tracks, listener["expected"][place % AWAITED])
-        if track["serial"] == listener["expected"][place % AWAITED]:
+    for place in expected_between(memory, listener, time_s - ECHO_WINDOW_S, time_s + _ECHO_SLACK_S):
+        track = at(memory.tracks, serial_at(memory, place))
+        if track["serial"] == serial_at(memory, place):
             range_m, arrival_s = arrival(track, heard)
             rate_hz += echo_hz(
                 scene.laws, range_m / (track["half_range_m"] * heard["reach"]), time_s - arrival_s
@@ -152,9 +150,10 @@ def _expected_echoes_hz(scene: Scene, memory: Memory, heard: Record) -> float:
 def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
     """Return the rate of clutter that would be as likely to give this report as its forerunners' sources."""
     listener, rate_hz = memory.listeners[heard["array"]], 0.0
-    east, north = heard["east"], heard["north"]
-    for place in heard_between(listener, heard["time_s"] - _REPEAT_WINDOW_S, math.inf):
-        other = at(memory.heard, listener["heard"][place % RECENT])
+    east, north, from_s = heard["east"], heard["north"], heard["time_s"] - REPEAT_WINDOW_S
+    has_surged = listener["surged_s"] >= from_s
+    for place in heard_between(memory, listener, from_s, math.inf):
+        other = at(memory.heard, serial_at(memory, place))
         if other["retrigger"]:
             continue
         focus = 1.0
@@ -163,7 +162,8 @@ def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
             variance = heard["bearing_var"] + other["bearing_var"]
             q = 2 * (1 - east * other_east - north * other_north) / variance
             focus = bearing_odds(q, variance)
-        # What a surge repeats is in its own rate.
-        focus *= 1 - other["stray"] * surge_share(other)
-        rate_hz += repeat_hz(heard["time_s"] - listener["heard_s"][place % RECENT]) * focus
+        if has_surged:
+            # What a surge repeats is in its own rate.
+            focus *= 1 - other["stray"] * surge_share(other)
+        rate_hz += repeat_hz(heard["time_s"] - time_at(memory, place)) * focus
     return _UNSEEN_SHARE * rate_hz

@@ -19,8 +19,11 @@ from soundfix.locate.fit.compared import compare_members
 from soundfix.locate.fit.fuse import fit, weigh_members
 from soundfix.locate.fit.measure import compare
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import AWAITED, BEST_DEAL, DEAL, MAX_MEMBERS, NOBODY, Memory, at
+from soundfix.locate.state.memory import BEST_DEAL, DEAL, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    serial_at,
+)
 from soundfix.model.vectors import level_length
 
 # An array reports the sound that reaches it first, so two sounds tend to have a side of the ground each.
@@ -44,9 +47,8 @@ _USUAL_MISFIT = 0.5
 def find_overlap(scene: Scene, memory: Memory, track: Record) -> int:
     """Return the serial of the nearest track that contests this one's reports, or NOBODY."""
     nearest, least_s, source = NOBODY, _OVERLAP_S, track["source"]
-    serials, places = neighbours(scene, memory, track, _OVERLAP_S, _OVERLAP_S)
-    for place in places:
-        serial = serials[place % AWAITED]
+    for place in neighbours(scene, memory, track, _OVERLAP_S, _OVERLAP_S):
+        serial = serial_at(memory, place)
         other = at(memory.tracks, serial)
         if other["serial"] != serial or serial == track["serial"] or other["count"] < _LEAST_SIDE:
             continue

@@ -11,8 +11,12 @@ import math
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.fit.measure import arrival, bearing_odds, compare, spread
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.calibration import Handling
 
 _NONE, _DOUBTED, _UNTOUCHED = int(Handling.NONE), int(Handling.DOUBTED), int(Handling.UNTOUCHED)
@@ -95,8 +99,8 @@ def _proof(scene: Scene, memory: Memory, track: Record) -> float:
 def _is_beside_larger(memory: Memory, track: Record, heard: Record) -> bool:
     """Return whether a member's array reported a sound with more reports just before or after."""
     listener = memory.listeners[heard["array"]]
-    for place in heard_between(listener, heard["time_s"] - _WINDOW_S, heard["time_s"] + _WINDOW_S):
-        other = at(memory.heard, listener["heard"][place % RECENT])["track"]
+    for place in heard_between(memory, listener, heard["time_s"] - _WINDOW_S, heard["time_s"] + _WINDOW_S):
+        other = at(memory.heard, serial_at(memory, place))["track"]
         if (
             other != NOBODY
             and other != track["serial"]
@@ -151,8 +155,8 @@ def _count_dissent(scene: Scene, memory: Memory, track: Record) -> float:
         listener, due_s = memory.listeners[post["array"]], arrival(track, post)[1]
         chance_hz = post["clutter_hz"] + max(listener["surge_hz"] - _UNPLACED_HZ, 0.0)
         count -= min(2 * _WINDOW_S * chance_hz, 1.0)
-        for place in heard_between(listener, due_s - _WINDOW_S, due_s + _WINDOW_S):
-            heard = at(memory.heard, listener["heard"][place % RECENT])
+        for place in heard_between(memory, listener, due_s - _WINDOW_S, due_s + _WINDOW_S):
+            heard = at(memory.heard, serial_at(memory, place))
             if _is_doubted(scene, heard) and not _is_explained(scene, memory, heard):
                 count += 1
                 break

@@ -9,7 +9,7 @@ Either only delays a first line, and not if that would make it late.
 import math
 
 from soundfix.locate.associate.crowds import is_hurried
-from soundfix.locate.associate.drafts import YOUNG, is_readable
+from soundfix.locate.associate.drafts import is_readable
 from soundfix.locate.associate.evidence import agreement, find_due_witnesses, pass_verdict
 from soundfix.locate.associate.merit import weigh_pair
 from soundfix.locate.associate.starts import (
@@ -22,8 +22,13 @@ from soundfix.locate.associate.starts import (
 from soundfix.locate.fit.fuse import fit_roughly, start
 from soundfix.locate.fit.measure import WILD_DIRECTION_SHARE
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import LINE, NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.holds import FREE, hold_on
+from soundfix.locate.state.memory import LINE, NOBODY, YOUNG, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 
 # By this age the rival sounds have had their third reports, and have taken back what is theirs.
 _LONGEST_WAIT_S = 0.9
@@ -96,10 +101,14 @@ def _odds_on_pairs(scene: Scene, memory: Memory, track: Record, heard: Record) -
         if post["array"] == heard["array"] or apart_m > track["half_range_m"]:
             continue
         listener, span_s = memory.listeners[post["array"]], apart_m / track["speed_mps"]
-        for place in heard_between(listener, heard["time_s"] - span_s, heard["time_s"] + span_s):
-            serial = listener["heard"][place % RECENT]
+        for place in heard_between(memory, listener, heard["time_s"] - span_s, heard["time_s"] + span_s):
+            serial = serial_at(memory, place)
             other = at(memory.heard, serial)
-            if is_readable(other, serial, track["frame"]) and other["aimed"] and other["track"] == NOBODY:
+            if (
+                hold_on(memory, serial) == FREE
+                and is_readable(other, serial, track["frame"])
+                and other["aimed"]
+            ):
                 odds += _odds_on_pair(scene, memory, track, heard, other)
     return odds
 

@@ -8,7 +8,7 @@ import math
 
 from soundfix.compiler.simd import WIDTH, from_index, keep, put, where
 from soundfix.locate.associate.budget import DRAFT_WORK, can_afford, pay
-from soundfix.locate.associate.drafts import YOUNG, absorb_twin, develop, holds, is_readable
+from soundfix.locate.associate.drafts import absorb_twin, develop, holds, is_readable
 from soundfix.locate.associate.evidence import WIDEST_WINDOW_S
 from soundfix.locate.associate.heights import pair_slant_var_m2
 from soundfix.locate.associate.merit import find_fourth, weigh_pair
@@ -23,7 +23,6 @@ from soundfix.locate.associate.starts import (
 from soundfix.locate.associate.triples import LEAST_MERIT, NEAR_PARTNERS, choose_starts
 from soundfix.locate.associate.volleys import is_other_round
 from soundfix.locate.kernels.ahead import (
-    NEWEST_REPORTS,
     PAIRED_LINES,
     WHOLE_LINES,
     fetch_heard,
@@ -31,18 +30,22 @@ from soundfix.locate.kernels.ahead import (
 )
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.holds import FIRM, hold_on
 from soundfix.locate.state.memory import (
     MAX_CANDIDATES,
     MAX_PARTNERS,
     MAX_STARTS,
     NOBODY,
-    RECENT,
+    YOUNG,
     Memory,
     at,
     at_each,
-    heard_between,
 )
 from soundfix.locate.state.scene import REACH, Scene, find_near
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.jit import inlined
 
 # The first three arrays to deliver are nearly always among each other's this many nearest.
@@ -152,7 +155,7 @@ def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> 
 
 @kernel
 def _find_candidates(scene: Scene, memory: Memory, new: Record, lenient: bool) -> tuple[int, float]:
-    """Put in `scratch` each near array's reports whose times suit the report's, and start to fetch them.
+    """Put in `scratch` the near arrays' reports whose times suit and that may be open, and fetch them.
 
     Return their number, and the distance within which an array is close.
     """
@@ -185,16 +188,17 @@ def _find_candidates(scene: Scene, memory: Memory, new: Record, lenient: bool) -
         )
         count = keep(kept, count, from_index(first), has_any)
     for index in kept[:count]:
-        fetch_heard(memory.listeners[scene.posts[scratch["near"][index]]["array"]], NEWEST_REPORTS)
+        fetch_heard(memory, memory.listeners[scene.posts[scratch["near"][index]]["array"]], 0.0)
     num_found = 0
     for index in kept[:count]:
         listener = memory.listeners[scene.posts[scratch["near"][index]]["array"]]
-        for place in heard_between(listener, from_s[index], until_s[index]):
-            candidate, serial = scratch["candidates"][num_found], listener["heard"][place % RECENT]
+        for place in heard_between(memory, listener, from_s[index], until_s[index]):
+            candidate, serial = scratch["candidates"][num_found], serial_at(memory, place)
             candidate["serial"], candidate["rank"] = serial, apart_m[index]
-            num_found = min(num_found + 1, MAX_CANDIDATES - 1)
-            fetch(at(memory.heard, serial), PAIRED_LINES)
-    scratch["work"] += num_found
+            num_found = min(num_found + (hold_on(memory, serial) != FIRM), MAX_CANDIDATES - 1)
+            scratch["work"] += 1
+    for index in range(num_found):
+        fetch(at(memory.heard, scratch["candidates"][index]["serial"]), PAIRED_LINES)
     return num_found, close_m
 
 

@@ -5,14 +5,17 @@ Times from one side hardly fix a range, so one or two echoes can draw most of a 
 show where else to start from.
 """
 
-from soundfix.locate.associate.drafts import YOUNG, develop
+from soundfix.locate.associate.drafts import develop
 from soundfix.locate.associate.evidence import count_aimed, neighbours
 from soundfix.locate.fit.fuse import remove_member
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.onsets import FEWEST_AIMED
-from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at
+from soundfix.locate.state.memory import NOBODY, YOUNG, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    serial_at,
+)
 from soundfix.model.vectors import level_length
 
 # A volley lasts about this long.
@@ -30,9 +33,8 @@ def start_at_known_spots(scene: Scene, memory: Memory, track: Record) -> bool:
     if track["count"] <= 3 or count_aimed(memory, track) >= FEWEST_AIMED:
         return False
     trial, best_surplus, tried = memory.drafts[0], 0.0, 0
-    serials, places = neighbours(scene, memory, track, _VOLLEY_S, _VOLLEY_S)
-    for place in places:
-        serial = serials[place % AWAITED]
+    for place in neighbours(scene, memory, track, _VOLLEY_S, _VOLLEY_S):
+        serial = serial_at(memory, place)
         other = at(memory.tracks, serial)
         x_m, y_m = other["source"][0], other["source"][1]
         apart_m = level_length(x_m - track["source"][0], y_m - track["source"][1])

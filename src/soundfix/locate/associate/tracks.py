@@ -8,7 +8,7 @@ import math
 
 from soundfix.locate.associate.activity import note_sound
 from soundfix.locate.associate.crowds import FIRST_CHECK_S
-from soundfix.locate.associate.drafts import YOUNG, absorb_twin, best_report, gain_by_joining
+from soundfix.locate.associate.drafts import absorb_twin, best_report, gain_by_joining
 from soundfix.locate.associate.events import abandon, inheritance, orphan
 from soundfix.locate.associate.evidence import (
     ECHO_WINDOW_S,
@@ -48,19 +48,23 @@ from soundfix.locate.sources.flights import seek_flight
 from soundfix.locate.sources.mimics import give_way
 from soundfix.locate.sources.readings import weigh_readings
 from soundfix.locate.state.deadlines import push_deadline
+from soundfix.locate.state.holds import FIRM, FREE, claim, loosen, set_hold
 from soundfix.locate.state.memory import (
     BEST_DEAL,
     CRACKS,
     LEAST_RETENTION_S,
     MAX_MEMBERS,
     NOBODY,
-    RECENT,
+    YOUNG,
     Memory,
     at,
-    heard_between,
-    note_expected,
 )
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    note_expected,
+    serial_at,
+)
 
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
@@ -100,7 +104,7 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     track["crack_spread"][0] = track["crack_spread"][1] = track["crack_spread"][2] = 0.0
     track["crack_odds"] = math.inf
     track["fading_s"] = heard_out_s(track, _FADING) + scratch["median_delay_s"]
-    _claim_members(memory, track)
+    _claim_members(scene, memory, track)
     _announce(scene, memory, track)
     push_deadline(memory, scratch["now_s"] + FIRST_CHECK_S, serial)
     # An heir goes first, or a loser could publish what is left of it under the name. Any other goes last,
@@ -120,14 +124,14 @@ def _announce(scene: Scene, memory: Memory, track: Record) -> None:
     """Tell each witness when the sound reaches it, and let the track explain echoes already reported."""
     find_witnesses(scene, memory, track)
     for index in range(memory.scratch["num_near"]):
-        fetch_expected(memory.listeners[scene.posts[memory.scratch["near"][index]]["array"]], 1)
+        fetch_expected(memory, memory.listeners[scene.posts[memory.scratch["near"][index]]["array"]], 0.0)
     for index in range(memory.scratch["num_near"]):
         post = scene.posts[memory.scratch["near"][index]]
         listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
-        note_expected(listener, due_s, track["serial"])
+        note_expected(memory, listener, due_s, track["serial"])
         relative_range = range_m / track["half_range_m"]
-        for place in heard_between(listener, due_s, due_s + ECHO_WINDOW_S):
-            serial = listener["heard"][place % RECENT]
+        for place in heard_between(memory, listener, due_s, due_s + ECHO_WINDOW_S):
+            serial = serial_at(memory, place)
             heard = at(memory.heard, serial)
             if heard["serial"] == serial and heard["track"] != track["serial"]:
                 heard["echo_hz"] += heard["stray_focus"] * echo_hz(
@@ -146,11 +150,11 @@ def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float
         # It is explained, so it must not start a twin.
         heard["usable"] = False
         return False
-    _take(scene, track, heard, gain)
+    _take(scene, memory, track, heard, gain)
     unsettled = replaces or track["count"] <= YOUNG + 1 or has_strayed(track)
     if memory.scratch["following"]:
         if replaces or has_strayed(track):
-            fit(scene, memory, track)
+            refit(scene, memory, track)
         return False
     if not (unsettled or _is_wanted(scene, memory, track)):
         return False
@@ -178,9 +182,10 @@ def _is_wanted(scene: Scene, memory: Memory, track: Record) -> bool:
 
 
 @kernel
-def _take(scene: Scene, track: Record, heard: Record, gain: float) -> None:
-    heard["track"], heard["gain"] = track["serial"], gain
+def _take(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float) -> None:
     fold_in(scene.laws, track, heard, gain)
+    claim(scene, memory, track, heard, gain)
+    _note_spot(memory, track)
     _credit(track, gain)
 
 
@@ -193,7 +198,7 @@ def take_from_any(scene: Scene, memory: Memory, track: Record, heard: Record) ->
     place = place_of_array(memory, track, heard["array"])
     if place < track["count"]:
         _release(memory, track, place)
-    _take(scene, track, heard, gain_by_joining(scene.laws, track, heard))
+    _take(scene, memory, track, heard, gain_by_joining(scene.laws, track, heard))
 
 
 @kernel
@@ -217,7 +222,10 @@ def _credit(track: Record, gain: float) -> None:
 def _release(memory: Memory, track: Record, place: int) -> None:
     _credit(track, -track["gains"][place])
     at(memory.heard, track["members"][place])["track"] = NOBODY
+    set_hold(memory, track["members"][place], FREE)
     remove_member(track, place)
+    if track["count"] == YOUNG:
+        loosen(memory, track)
 
 
 @kernel
@@ -259,7 +267,7 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
         if track["count"] <= 3 or not track["gains"][weakest] < scene.options["leave_odds"]:
             break
         _release(memory, track, weakest)
-    _claim_members(memory, track)
+    _claim_members(scene, memory, track)
     is_certain = track["odds"] > _CERTAIN_ODDS and track["count"] > 2 * YOUNG
     is_sure = track["odds"] > _ROUTINE_ODDS and track["count"] >= YOUNG and is_routine(scene, memory, track)
     if not (is_certain or is_sure):
@@ -394,8 +402,8 @@ def _untangle(scene: Scene, memory: Memory, track: Record) -> None:
     other = at(memory.tracks, serial)
     if serial != NOBODY and deal_anew(scene, memory, track, other):
         _empty(memory, other)
-        _become(memory, track, first)
-        _become(memory, other, second)
+        _become(scene, memory, track, first)
+        _become(scene, memory, other, second)
         _review(scene, memory, track, -math.inf)
         _review(scene, memory, other, -math.inf)
     if (
@@ -404,7 +412,7 @@ def _untangle(scene: Scene, memory: Memory, track: Record) -> None:
         and deal_anew(scene, memory, track, track)
     ):
         larger, smaller = (first, second) if first["count"] >= second["count"] else (second, first)
-        _become(memory, track, larger)
+        _become(scene, memory, track, larger)
         adopt(scene, memory, smaller)
         _review(scene, memory, track, -math.inf)
 
@@ -417,11 +425,11 @@ def _try_known_spots(scene: Scene, memory: Memory, track: Record) -> None:
 
 
 @kernel
-def _become(memory: Memory, track: Record, draft: Record) -> None:
+def _become(scene: Scene, memory: Memory, track: Record, draft: Record) -> None:
     """Put in a track's place a draft that began as its copy, and whose members no other track holds."""
     _empty(memory, track)
     memory.tracks[track["serial"] & (len(memory.tracks) - 1)] = draft
-    _claim_members(memory, track)
+    _claim_members(scene, memory, track)
 
 
 @kernel
@@ -429,7 +437,7 @@ def gather(scene: Scene, memory: Memory, track: Record) -> None:
     """Take in the reports that came while the track stood elsewhere, or that another explains less well."""
     scratch = memory.scratch
     find_witnesses(scene, memory, track)
-    fetch_reports(scene, memory, scratch["num_near"], track["source"][3], 1)
+    fetch_reports(scene, memory, scratch["num_near"], track["source"][3], 1, FIRM)
     index = 0
     # The source moves as it gathers, so the witnesses may change.
     while index < scratch["num_near"]:
@@ -441,19 +449,36 @@ def gather(scene: Scene, memory: Memory, track: Record) -> None:
         if _take_from_owner(scene, memory, heard):
             # Judging the owner has put its own witnesses in `scratch`.
             find_witnesses(scene, memory, track)
-        _take(scene, track, heard, gain)
+        _take(scene, memory, track, heard, gain)
 
 
 @kernel
 def _give_up(memory: Memory, track: Record, heard: Record) -> None:
-    _release(memory, track, place_of_array(memory, track, heard["array"]))
+    place = 0
+    while place < track["count"] and track["members"][place] != heard["serial"]:
+        place += 1
+    _release(memory, track, place)
 
 
 @kernel
-def _claim_members(memory: Memory, track: Record) -> None:
+def _claim_members(scene: Scene, memory: Memory, track: Record) -> None:
     for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        heard["track"], heard["gain"] = track["serial"], track["gains"][k]
+        claim(scene, memory, track, at(memory.heard, track["members"][k]), track["gains"][k])
+    _note_spot(memory, track)
+
+
+@kernel
+def refit(scene: Scene, memory: Memory, track: Record) -> None:
+    """Fit a track, and not a draft, without judging it."""
+    fit(scene, memory, track)
+    _note_spot(memory, track)
+
+
+@kernel
+def _note_spot(memory: Memory, track: Record) -> None:
+    """This must follow each move of a track."""
+    spot = at(memory.spots, track["serial"])
+    spot["x_m"], spot["y_m"] = track["source"][0], track["source"][1]
 
 
 @kernel
@@ -500,7 +525,7 @@ def move_frame(scene: Scene, memory: Memory, track: Record, frame: int) -> None:
     if track["serial"] != NOBODY:
         track["frame"] = frame
         start_among(scene, memory, track)
-        fit(scene, memory, track)
+        refit(scene, memory, track)
         _announce(scene, memory, track)
 
 

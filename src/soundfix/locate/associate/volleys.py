@@ -15,8 +15,12 @@ import math
 
 from soundfix.locate.clutter.retriggers import FASTEST_FIRE_S
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.report import GUNSHOT_KIND
 
 VAGUE_SIGMA_M = 110.0
@@ -63,8 +67,8 @@ def note_gap(scene: Scene, memory: Memory, heard: Record) -> None:
     if not (scene.regions[heard["region"]]["by_receipts"] and has_few_sounds(scene)):
         return
     listener, time_s, heard["gap_s"] = memory.listeners[heard["array"]], heard["time_s"], math.inf
-    for place in _around(listener, heard):
-        other = at(memory.heard, listener["heard"][place % RECENT])
+    for place in _around(memory, listener, heard):
+        other = at(memory.heard, serial_at(memory, place))
         if may_be_two_shots(heard, other):
             gap_s = time_s - other["time_s"]
             later = heard if gap_s > 0 else other
@@ -77,20 +81,20 @@ def note_rounds(memory: Memory, new: Record) -> None:
     if new["gap_s"] == _UNJUDGED:
         return
     listener = memory.listeners[new["array"]]
-    for place in heard_between(listener, new["time_s"], math.inf):
-        heard = at(memory.heard, listener["heard"][place % RECENT])
+    for place in heard_between(memory, listener, new["time_s"], math.inf):
+        heard = at(memory.heard, serial_at(memory, place))
         for before in heard_between(
-            listener, heard["time_s"] - _BURST_PAUSE_S, heard["time_s"] - FASTEST_FIRE_S
+            memory, listener, heard["time_s"] - _BURST_PAUSE_S, heard["time_s"] - FASTEST_FIRE_S
         ):
-            other = at(memory.heard, listener["heard"][before % RECENT])
+            other = at(memory.heard, serial_at(memory, before))
             if _may_be_two_rounds(heard, other):
                 gap_s = heard["time_s"] - other["time_s"]
                 heard["burst_s"] = max(heard["burst_s"], other["burst_s"] + gap_s)
                 other["is_round"] |= other["burst_s"] > 0 and gap_s < _ROUND_GAP_S
                 heard["is_round"] |= other["is_round"]
     # Only a third report shows that a gap too short for another shot was no echo's.
-    for place in heard_between(listener, new["time_s"] - _BURST_PAUSE_S, math.inf):
-        heard = at(memory.heard, listener["heard"][place % RECENT])
+    for place in heard_between(memory, listener, new["time_s"] - _BURST_PAUSE_S, math.inf):
+        heard = at(memory.heard, serial_at(memory, place))
         if heard["is_round"]:
             heard["gap_s"] = min(heard["gap_s"], _round_gap_s(memory, heard))
 
@@ -99,8 +103,8 @@ def note_rounds(memory: Memory, new: Record) -> None:
 def _round_gap_s(memory: Memory, heard: Record) -> float:
     """Return the time since the last report that may be an earlier round, or infinity."""
     listener, time_s, gap_s = memory.listeners[heard["array"]], heard["time_s"], math.inf
-    for place in heard_between(listener, time_s - _BURST_PAUSE_S, time_s - FASTEST_FIRE_S):
-        other = at(memory.heard, listener["heard"][place % RECENT])
+    for place in heard_between(memory, listener, time_s - _BURST_PAUSE_S, time_s - FASTEST_FIRE_S):
+        other = at(memory.heard, serial_at(memory, place))
         if _may_be_two_rounds(heard, other):
             gap_s = time_s - other["time_s"]
     return gap_s
@@ -140,8 +144,8 @@ def is_later_round(memory: Memory, heard: Record) -> bool:
     if heard["kind"] != GUNSHOT_KIND or heard["toward_z"] > _ALOFT_SINE or heard["gap_s"] == _UNJUDGED:
         return False
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
-    for place in heard_between(listener, time_s - _RAPID_GAP_S, time_s - FASTEST_FIRE_S):
-        other = at(memory.heard, listener["heard"][place % RECENT])
+    for place in heard_between(memory, listener, time_s - _RAPID_GAP_S, time_s - FASTEST_FIRE_S):
+        other = at(memory.heard, serial_at(memory, place))
         is_unlike = other["kind"] != GUNSHOT_KIND or abs(heard["cues"][1] - other["cues"][1]) > _ROUNDS_DB
         if (
             not is_unlike
@@ -170,8 +174,8 @@ def is_shot_among_arrays(track: Record) -> bool:
 
 
 @kernel
-def _around(listener: Record, heard: Record) -> range:
-    return heard_between(listener, heard["time_s"] - _LONGEST_GAP_S, heard["time_s"] + _LONGEST_GAP_S)
+def _around(memory: Memory, listener: Record, heard: Record) -> range:
+    return heard_between(memory, listener, heard["time_s"] - _LONGEST_GAP_S, heard["time_s"] + _LONGEST_GAP_S)
 
 
 @kernel
@@ -278,8 +282,8 @@ def _count_by_gaps(memory: Memory, track: Record) -> tuple[int, int]:
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         listener, num_shots = memory.listeners[heard["array"]], 0
-        for place in _around(listener, heard):
-            other = at(memory.heard, listener["heard"][place % RECENT])
+        for place in _around(memory, listener, heard):
+            other = at(memory.heard, serial_at(memory, place))
             if may_be_two_shots(heard, other):
                 most = max(most, _count_in_step(memory, track, other["time_s"] - heard["time_s"]))
                 num_shots += 1
@@ -296,8 +300,8 @@ def _count_by_gaps(memory: Memory, track: Record) -> tuple[int, int]:
 def _has_slipped(memory: Memory, heard: Record, model: Record, slack_s: float) -> bool:
     """Return whether two arrays share more shots if another report of the first is taken for the model's."""
     listener, num_shared = memory.listeners[heard["array"]], _count_shared(memory, heard, model, slack_s)
-    for place in _around(listener, heard):
-        other = at(memory.heard, listener["heard"][place % RECENT])
+    for place in _around(memory, listener, heard):
+        other = at(memory.heard, serial_at(memory, place))
         if may_be_two_shots(heard, other) and _count_shared(memory, other, model, slack_s) > num_shared:
             return True
     return False
@@ -307,8 +311,8 @@ def _has_slipped(memory: Memory, heard: Record, model: Record, slack_s: float) -
 def _count_shared(memory: Memory, heard: Record, model: Record, slack_s: float) -> int:
     """Return how many other shots two arrays both reported, if these reports of theirs are of one."""
     listener, count = memory.listeners[model["array"]], 0
-    for place in _around(listener, model):
-        other = at(memory.heard, listener["heard"][place % RECENT])
+    for place in _around(memory, listener, model):
+        other = at(memory.heard, serial_at(memory, place))
         if may_be_two_shots(model, other):
             count += _has_shot(memory, heard, other["time_s"] - model["time_s"], slack_s)
     return count
@@ -327,8 +331,8 @@ def _count_in_step(memory: Memory, track: Record, later_s: float) -> int:
 def _has_shot(memory: Memory, heard: Record, later_s: float, slack_s: float) -> bool:
     """Return whether a report's array reported another shot this much later."""
     listener, due_s = memory.listeners[heard["array"]], heard["time_s"] + later_s
-    for place in heard_between(listener, due_s - slack_s, due_s + slack_s):
-        if may_be_two_shots(heard, at(memory.heard, listener["heard"][place % RECENT])):
+    for place in heard_between(memory, listener, due_s - slack_s, due_s + slack_s):
+        if may_be_two_shots(heard, at(memory.heard, serial_at(memory, place))):
             return True
     return False
 
@@ -346,8 +350,10 @@ def _is_same(track: Record, gap_s: float) -> bool:
 @kernel
 def gap_odds(track: Record, heard: Record) -> float:
     """Return the factor that a report's gap gives to the odds that it is of a track's shot."""
+    if not is_on_quiet_site(track):
+        return 1.0
     own_s, gap_s = track["gap_s"], _telling_gap_s(track, heard)
-    if own_s == _UNJUDGED or gap_s == _UNJUDGED or min(own_s, gap_s) == math.inf:
+    if gap_s == _UNJUDGED or min(own_s, gap_s) == math.inf:
         return 1.0
     same = _is_same(track, gap_s)
     if not same and _began_late(track, gap_s):

@@ -14,16 +14,12 @@ from soundfix.locate.fit.measure import bearing_odds, cue_density
 from soundfix.locate.kernels.ahead import WHOLE_LINES
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import (
-    ELEVATION_BINS,
-    LEVEL_BINS,
-    RECENT,
-    RELIABILITY_BINS,
-    Memory,
-    at,
-    heard_between,
-)
+from soundfix.locate.state.memory import ELEVATION_BINS, LEVEL_BINS, RELIABILITY_BINS, Memory, at
 from soundfix.locate.state.scene import FAMILIES, Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.measurement import Sensing
 
 CHORUS_PERCH_SHARES = (0.45, 0.6)
@@ -126,11 +122,11 @@ def _direction_focus(memory: Memory, heard: Record, label_share: float, usual: f
     listener, causes = memory.listeners[heard["array"]], heard["surge_causes"]
     aimed, anywhere = marks["total"] - marks["blind"], _elevation_focus(marks, heard, usual)
     strays, alike, perch, labelled = _NEW_PERCHES, 0.0, 0.0, 0.0
-    places = heard_between(listener, heard["time_s"] - _PERCH_S, heard["time_s"])
+    places = heard_between(memory, listener, heard["time_s"] - _PERCH_S, heard["time_s"])
     for place in places:
-        fetch(at(memory.heard, listener["heard"][place % RECENT]), WHOLE_LINES - 1)
+        fetch(at(memory.heard, serial_at(memory, place)), WHOLE_LINES - 1)
     for place in places:
-        serial = listener["heard"][place % RECENT]
+        serial = serial_at(memory, place)
         other = at(memory.heard, serial)
         if other["serial"] != serial or serial == heard["serial"] or not other["aimed"]:
             continue

@@ -16,8 +16,12 @@ from soundfix.locate.clutter.clutter_features import is_raining, learn_marks, we
 from soundfix.locate.fit.measure import cue_density
 from soundfix.locate.kernels.ahead import fetch_listeners
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import RECENT, Memory, at, heard_between, is_listening
+from soundfix.locate.state.memory import Memory, at, is_listening
 from soundfix.locate.state.scene import Scene, find_district
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.arrays import Floats
 
 # Each span is a fifth of the one before, so one exponential fades all three.
@@ -66,6 +70,7 @@ def _weigh(scene: Scene, memory: Memory, heard: Record) -> None:
     heard["district_surge_hz"], heard["surge_hz"] = listener["district_surge_hz"], listener["surge_hz"]
     heard["raining"] = listener["raining"]
     if heard["surge_hz"]:
+        listener["surged_s"] = max(listener["surged_s"], heard["time_s"])
         weigh_marks(scene.laws, memory, heard)
     sum_clutter(scene.laws, heard)
 
@@ -102,8 +107,8 @@ def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
     is_echo = heard["stray"] <= _TELLING_STRAY and is_routine_at(scene, memory, heard)
     if not (is_echo or memory.scratch["now_s"] - listener["pooled_s"] < _STRAY_STALE_S):
         _pool(scene, memory, heard)
-        for place in heard_between(listener, heard["time_s"] - _REWEIGHED_S, math.inf):
-            serial = listener["heard"][place % RECENT]
+        for place in heard_between(memory, listener, heard["time_s"] - _REWEIGHED_S, math.inf):
+            serial = serial_at(memory, place)
             other = at(memory.heard, serial)
             if other["serial"] == serial and other["stray"] and _has_risen(scene.laws, listener, other):
                 _weigh(scene, memory, other)

@@ -22,9 +22,15 @@ from soundfix.locate.clutter.retriggers import (
 from soundfix.locate.clutter.rumbles import RUMBLE_S, is_rumble_of
 from soundfix.locate.clutter.strays import count_stray
 from soundfix.locate.fit.measure import compare
+from soundfix.locate.kernels.ahead import fetch_hearers
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+    time_at,
+)
 from soundfix.model.noise import LONGEST_DEAD_S
 from soundfix.model.report import GUNSHOT_KIND
 
@@ -35,8 +41,8 @@ SAME_PULSE_S = 0.02
 _CREEP = 1.002
 # No detector is taken to be more than this many times as slow as the site's.
 _MOST_CREEP = 4.0
-# By this age a report has found its sound, if it has one, and those before it have been delivered.
-_SETTLED_S = 5.0
+SETTLED_S = 5.0
+"""By this age a report has found its sound, if it has one, and those before it have been delivered."""
 # In a surge of more reports a second than this, one real report in 300 follows a stray like a retrigger.
 _CHANCE_HZ = 1.0
 # Among thousands of busy arrays, a few prove a window by chance. They are far fewer than this share.
@@ -49,8 +55,8 @@ _NEVER_ZERO = 1e-30  # A count that faded for ever would reach the tiniest float
 @kernel
 def settle_reports(scene: Scene, memory: Memory, listener: Record, time_s: float) -> None:
     """Learn from the array's reports that have settled since this was last called for it."""
-    for place in heard_between(listener, listener["settled_s"], time_s - _SETTLED_S):
-        serial = listener["heard"][place % RECENT]
+    for place in heard_between(memory, listener, listener["settled_s"], time_s - SETTLED_S):
+        serial = serial_at(memory, place)
         heard, report = at(memory.heard, serial), at(memory.reports, serial)
         if heard["serial"] == serial:
             track, bearing_rad, unshared = at(memory.tracks, heard["track"]), math.nan, False
@@ -60,7 +66,7 @@ def settle_reports(scene: Scene, memory: Memory, listener: Record, time_s: float
             follow_chains(listener["chains"], report, memory.scratch["retrigger_s"], bearing_rad, unshared)
             count_stray(listener, heard, report)
     _share_window(memory.scratch, listener["chains"])
-    listener["settled_s"] = max(listener["settled_s"], time_s - _SETTLED_S)
+    listener["settled_s"] = max(listener["settled_s"], time_s - SETTLED_S)
 
 
 @kernel
@@ -82,13 +88,16 @@ def _has_unshared_gap(scene: Scene, memory: Memory, track: Record, heard: Record
     if gap_s == math.inf:
         return False
     laws, most = scene.laws, _MOST_ASKED if is_routine_at(scene, memory, heard) else MAX_MEMBERS
+    fetch_hearers(memory, track, most, memory.scratch["now_s"] - heard["time_s"])
     onset_var, num_sharing, num_others = compare(laws, track, heard).time.variance, 0, 0
     for k in range(min(track["count"], most)):
         other = at(memory.heard, track["members"][k])
         if other["serial"] == track["members"][k] != heard["serial"]:
             slack_s = gap_slack_s(onset_var, compare(laws, track, other).time.variance)
             from_s = other["time_s"] + max(gap_s - slack_s, SAME_PULSE_S)
-            again = heard_between(memory.listeners[other["array"]], from_s, other["time_s"] + gap_s + slack_s)
+            again = heard_between(
+                memory, memory.listeners[other["array"]], from_s, other["time_s"] + gap_s + slack_s
+            )
             num_sharing, num_others = num_sharing + (len(again) > 0), num_others + 1
     return is_unshared(num_sharing, num_others)
 
@@ -97,18 +106,20 @@ def _has_unshared_gap(scene: Scene, memory: Memory, track: Record, heard: Record
 def _next_gap_s(memory: Memory, heard: Record) -> float:
     """Return how soon a report is followed by one that could be its retrigger, or infinity."""
     listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
-    for place in heard_between(listener, heard["time_s"] + SAME_PULSE_S, heard["time_s"] + LONGEST_GAP_S):
-        if point_alike(report, at(memory.reports, listener["heard"][place % RECENT])):
-            return float(listener["heard_s"][place % RECENT] - heard["time_s"])
+    for place in heard_between(
+        memory, listener, heard["time_s"] + SAME_PULSE_S, heard["time_s"] + LONGEST_GAP_S
+    ):
+        if point_alike(report, at(memory.reports, serial_at(memory, place))):
+            return float(time_at(memory, place) - heard["time_s"])
     return math.inf
 
 
 @kernel
-def learn_dead_time(laws: Record, listener: Record, time_s: float) -> None:
+def learn_dead_time(laws: Record, memory: Memory, listener: Record, time_s: float) -> None:
     """Take the site's dead time, or the shortest gap between two of the array's reports lately if less."""
     gap_s = min(listener["shortest_gap_s"] * _CREEP, LONGEST_DEAD_S)
-    for place in heard_between(listener, time_s - gap_s, time_s + gap_s):
-        gap_s = min(gap_s, abs(time_s - listener["heard_s"][place % RECENT]))
+    for place in heard_between(memory, listener, time_s - gap_s, time_s + gap_s):
+        gap_s = min(gap_s, abs(time_s - time_at(memory, place)))
     listener["shortest_gap_s"] = max(gap_s, SAME_PULSE_S)
     listener["creep"] = min(listener["creep"] * _CREEP, _MOST_CREEP)
     listener["dead_s"] = min(listener["shortest_gap_s"], listener["creep"] * laws["dead_s"])
@@ -118,8 +129,8 @@ def learn_dead_time(laws: Record, listener: Record, time_s: float) -> None:
 def is_same_pulse(memory: Memory, report: Record, time_s: float) -> bool:
     """Return whether a new report's array has just reported the same pulse. A rumble has none."""
     listener, is_same = memory.listeners[report["array"]], False
-    for place in heard_between(listener, time_s - SAME_PULSE_S, time_s):
-        is_same |= not is_rumble_of(at(memory.reports, listener["heard"][place % RECENT]), report)
+    for place in heard_between(memory, listener, time_s - SAME_PULSE_S, time_s):
+        is_same |= not is_rumble_of(at(memory.reports, serial_at(memory, place)), report)
     return is_same
 
 
@@ -128,8 +139,8 @@ def _mark_rumbles(scene: Scene, memory: Memory, heard: Record) -> None:
     """Note whether a new report is a bang's rumble, and dismiss any rumble of its own that overtook it."""
     listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
     heard["is_rumble"] = False
-    for place in heard_between(listener, heard["time_s"] - RUMBLE_S, heard["time_s"] + RUMBLE_S):
-        serial = listener["heard"][place % RECENT]
+    for place in heard_between(memory, listener, heard["time_s"] - RUMBLE_S, heard["time_s"] + RUMBLE_S):
+        serial = serial_at(memory, place)
         other = at(memory.heard, serial)
         theirs = at(memory.reports, serial)
         # A rumble may come off a slope. But among many sounds, one from another side is likelier a stranger.
@@ -163,8 +174,10 @@ def mark_retriggers(scene: Scene, memory: Memory, heard: Record) -> None:
     time_s, soon_s = heard["time_s"], 0.0 if weak else FASTEST_FIRE_S
     _mark_rumbles(scene, memory, heard)
     heard["retrigger"] = int(heard["is_rumble"])
-    for place in heard_between(listener, time_s - max(until_s, soon_s), time_s + max(until_s, soon_s)):
-        serial, gap_s = listener["heard"][place % RECENT], time_s - listener["heard_s"][place % RECENT]
+    for place in heard_between(
+        memory, listener, time_s - max(until_s, soon_s), time_s + max(until_s, soon_s)
+    ):
+        serial, gap_s = serial_at(memory, place), time_s - time_at(memory, place)
         other, timely = at(memory.heard, serial), abs(gap_s) < soon_s or from_s <= abs(gap_s) <= until_s
         if not (timely and other["serial"] == serial and point_alike(report, at(memory.reports, serial))):
             continue

@@ -6,7 +6,8 @@ between them, and that nothing which it sent meanwhile is lost or still on its w
 
 from soundfix.locate.clutter.clutter_features import marks_for, perch_share
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import Memory, at
+from soundfix.locate.state.timelines import heard_between, serial_at
 
 # Sounds are lost when arrays hear less than this share of their usual range, or are this often deaf.
 _MASKED_REACH, _MASKING_HZ = 0.85, 1.0
@@ -30,10 +31,10 @@ def is_in_rain(memory: Memory, heard: Record) -> bool:
 @kernel
 def count_missing(memory: Memory, listener: Record, time_s: float) -> int:
     """Return how many of an array's reports are missing between the two about a time, or UNKNOWN."""
-    place = heard_between(listener, time_s, time_s).stop
-    if not max(listener["num_heard"] - RECENT, 0) < place < listener["num_heard"]:
+    place = heard_between(memory, listener, time_s, time_s).stop
+    if not listener["heard"]["first"] < place < listener["heard"]["stop"]:
         return UNKNOWN
-    earlier, later = at(listener["heard"], place - 1), at(listener["heard"], place)
+    earlier, later = serial_at(memory, place - 1), serial_at(memory, place)
     if at(memory.heard, earlier)["serial"] != earlier or at(memory.heard, later)["serial"] != later:
         return UNKNOWN
     before, after = at(memory.reports, earlier), at(memory.reports, later)

@@ -13,8 +13,12 @@ from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.fit.beyond import ramp
 from soundfix.locate.fit.measure import arrival, compare, leverage, robust_weights
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.location import SIGMAS_95
 
 _TESTING_BEARINGS = 3  # An array that has pointed at so many sounds does not stand at its neighbour's place.
@@ -71,8 +75,8 @@ def _count_left_out(scene: Scene, memory: Memory, line: Record) -> float:
         is_member = place_of_array(memory, line, post["array"]) < line["count"]
         if is_member or range_m > _EARSHOT * line["half_range_m"]:
             continue
-        for place in heard_between(listener, due_s - _WINDOW_S, due_s + _WINDOW_S):
-            other = at(memory.heard, listener["heard"][place % RECENT])["track"]
+        for place in heard_between(memory, listener, due_s - _WINDOW_S, due_s + _WINDOW_S):
+            other = at(memory.heard, serial_at(memory, place))["track"]
             if other == NOBODY or at(memory.tracks, other)["count"] < min(line["count"], _PLAIN_REPORTS):
                 count += math.exp(-2 * _WINDOW_S * post["clutter_hz"])
                 break

@@ -1,51 +1,33 @@
 """Fetches the records that a step is about to read: see `cache.py`.
 
-An array's listener says where its rings end, and a ring says where its reports are. So each link of that
-chain is fetched for all the arrays before the next is followed for any.
+An array's listener says where its timelines end, and a timeline says where its reports are. So each link of
+that chain is fetched for all the arrays before the next is followed for any.
 """
 
 from soundfix.compiler.prefetch import fetch_at
-from soundfix.locate.kernels.cache import LINE_BYTES, fetch, offset_of
+from soundfix.locate.kernels.cache import LINE_BYTES, fetch, lines_before
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.heard import HEARD
-from soundfix.locate.state.memory import AWAITED, LISTENER, RECENT, TRACK, Memory, at
+from soundfix.locate.state.holds import hold_on
+from soundfix.locate.state.memory import ENTRY, LISTENER, TRACK, Memory, at
 from soundfix.locate.state.scene import Scene
-from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import CLOCK, NO_ROW, PLACEMENT
+from soundfix.locate.state.timelines import heard_between, serial_at
 from soundfix.model.jit import inlined
-from soundfix.model.report import REPORT
 
-
-def _lines(size: int) -> int:
-    return -(-size // LINE_BYTES)
-
-
-PAIRED_LINES = _lines(offset_of(HEARD, "across"))
+PAIRED_LINES = lines_before(HEARD, "across")
 """The lines of a report that say whether it can pair with another."""
-WHOLE_LINES = _lines(offset_of(HEARD, "surge_cue"))
+WHOLE_LINES = lines_before(HEARD, "surge_cue")
 """The lines of a report that a search may read."""
-TRACK_LINES = _lines(TRACK.itemsize)
-POOLED_LINES = _lines(offset_of(LISTENER, "allowance"))
+TRACK_LINES = TRACK.itemsize // LINE_BYTES
+WITNESS_LINES = lines_before(LISTENER, "perches")
+POOLED_LINES = lines_before(LISTENER, "heard_block")
 """The lines of a listener that its neighbours pool."""
-# The lines of a track that `arrival` reads, and those up to the end of its covariance.
-_ARRIVAL_LINES = _lines(offset_of(TRACK, "covariance"))
-_SOURCE_LINES = _lines(offset_of(TRACK, "born_s"))
-# The lines of a listener that every report of its own reads, and those that a witness is asked for.
-_OWN_LINES = _lines(offset_of(LISTENER, "heard_s"))
-_WITNESS_LINES = 2
-# Rows of these tables may begin anywhere in a line.
-_CLOCK_LINES, _PLACEMENT_LINES, _REPORT_LINES = (
-    _lines(each.itemsize) + 1 for each in (CLOCK, PLACEMENT, REPORT)
-)
-# The offsets of a listener's rings of times and serials, whose entries have this many bytes.
-_HEARD_S, _HEARD = offset_of(LISTENER, "heard_s"), offset_of(LISTENER, "heard")
-_EXPECTED_S, _EXPECTED = offset_of(LISTENER, "expected_s"), offset_of(LISTENER, "expected")
-_ENTRY_BYTES = 8
-_ENTRIES_PER_LINE = LINE_BYTES // _ENTRY_BYTES
-NEWEST_REPORTS = 4
-"""At the usual rates, most that is asked of an array concerns this many of its newest reports."""
-# The same for the tracks that it expects.
-_NEWEST_TRACKS = 16
+SOURCE_LINES = lines_before(TRACK, "odds")
+"""The lines of a track that hold its source and its covariance."""
+_ENTRY_BYTES = ENTRY.itemsize
+# In a busy district, an array reports this often, and this many tracks a second are due at it.
+_REPORTS_HZ, _TRACKS_HZ = 1.5, 6.0
+_LONGEST_S = 12.0  # The processor itself sees that a longer span is being read in order.
 
 
 @kernel
@@ -56,40 +38,43 @@ def fetch_listeners(scene: Scene, memory: Memory, num_near: int, lines: int) -> 
 
 
 @kernel
-def fetch_rings(scene: Scene, memory: Memory, num_near: int, from_s: float) -> None:
-    """Fetch those listeners, and the ends of the rings of any that have reported since a time."""
-    fetch_listeners(scene, memory, num_near, _WITNESS_LINES)
+def fetch_timelines(scene: Scene, memory: Memory, num_near: int, from_s: float) -> None:
+    """After `fetch_listeners`, fetch the timelines of those that have reported since a time."""
     for index in range(num_near):
         array = scene.posts[memory.scratch["near"][index]]["array"]
         # For any other the first array's is fetched, which costs less than a branch that cannot be foretold.
-        fetch_heard(memory.listeners[array * (memory.listeners[array]["newest_s"] >= from_s)], NEWEST_REPORTS)
+        listener = memory.listeners[array * (memory.listeners[array]["newest_s"] >= from_s)]
+        fetch_heard(memory, listener, memory.scratch["now_s"] - from_s)
 
 
 @inlined
-def fetch_heard(listener: Record, count: int) -> None:
-    """Fetch the newest entries, at most a line's worth, of the rings of an array's reports."""
-    for back in (1, count):
-        offset = _ENTRY_BYTES * ((listener["num_heard"] - back) % RECENT)
-        fetch_at(listener, _HEARD_S + offset)
-        fetch_at(listener, _HEARD + offset)
+def fetch_heard(memory: Memory, listener: Record, span_s: float) -> None:
+    """Fetch the end of the timeline of an array's reports, as much of it as may cover this long."""
+    _fetch_end(memory, listener["heard"], _REPORTS_HZ, span_s)
 
 
 @inlined
-def fetch_expected(listener: Record, back: int) -> None:
-    """Fetch an entry of the rings of the tracks that an array expects, counting back from the next."""
-    offset = _ENTRY_BYTES * ((listener["num_expected"] - back) % AWAITED)
-    fetch_at(listener, _EXPECTED_S + offset)
-    fetch_at(listener, _EXPECTED + offset)
+def fetch_expected(memory: Memory, listener: Record, span_s: float) -> None:
+    """Do the same for the tracks that it expects."""
+    _fetch_end(memory, listener["expected"], _TRACKS_HZ, span_s)
+
+
+@inlined
+def _fetch_end(memory: Memory, span: Record, rate_hz: float, span_s: float) -> None:
+    num_bytes = rate_hz * _ENTRY_BYTES * (min(span_s, _LONGEST_S) if span_s > 0 else 0.0)
+    first, last = _ENTRY_BYTES * span["first"], _ENTRY_BYTES * (span["stop"] - 1)
+    for line in range(2 + int(num_bytes / LINE_BYTES)):
+        fetch_at(memory.entries[0], max(last - line * LINE_BYTES, first))
 
 
 @kernel
-def fetch_reports(scene: Scene, memory: Memory, num_near: int, from_s: float, lines: int) -> None:
-    """After `fetch_rings`, fetch those arrays' newest reports since a time."""
+def fetch_reports(scene: Scene, memory: Memory, num_near: int, from_s: float, lines: int, most: int) -> None:
+    """After `fetch_timelines`, fetch those arrays' reports since a time, if their holds are at most this."""
     for index in range(num_near):
         listener = memory.listeners[scene.posts[memory.scratch["near"][index]]["array"]]
-        for back in range(1, 1 + NEWEST_REPORTS * (listener["newest_s"] >= from_s)):
-            place = (listener["num_heard"] - back) % RECENT
-            fetch(at(memory.heard, listener["heard"][place] * (listener["heard_s"][place] >= from_s)), lines)
+        for place in heard_between(memory, listener, from_s, listener["newest_s"]):
+            serial = serial_at(memory, place)
+            fetch(at(memory.heard, serial * (hold_on(memory, serial) <= most)), lines)
 
 
 @kernel
@@ -99,34 +84,19 @@ def fetch_members(memory: Memory, track: Record) -> None:
 
 
 @kernel
-def fetch_tracks(memory: Memory, listener: Record, places: range) -> None:
-    """Fetch the sources of the tracks at some places in a listener's `expected`."""
-    for place in places:
-        fetch(at(memory.tracks, listener["expected"][place % AWAITED]), _SOURCE_LINES)
+def fetch_hearers(memory: Memory, track: Record, most: int, span_s: float) -> None:
+    """Fetch so many of a track's first members, and the ends of their arrays' timelines."""
+    members = track["members"][: min(track["count"], most)]
+    for serial in members:
+        fetch(at(memory.heard, serial), WHOLE_LINES - 1)
+    for serial in members:
+        fetch(memory.listeners[at(memory.heard, serial)["array"]], 1)
+    for serial in members:
+        fetch_heard(memory, memory.listeners[at(memory.heard, serial)["array"]], span_s)
 
 
 @kernel
-def fetch_coming(scene: Scene, memory: Memory, reports: Table, clock_rows: Ints, index: int) -> None:
-    """Follow one more link for each of the three reports after the one at `index`."""
-    if index + 3 < len(reports) and clock_rows[index + 3] != NO_ROW:
-        fetch(memory.listeners[reports[index + 3]["array"]], _OWN_LINES)
-        fetch(scene.clocks[clock_rows[index + 3]], _CLOCK_LINES)
-    if index + 2 < len(reports) and clock_rows[index + 2] != NO_ROW:
-        listener = memory.listeners[reports[index + 2]["array"]]
-        fetch(scene.placements[scene.clocks[clock_rows[index + 2]]["placement"]], _PLACEMENT_LINES)
-        fetch_heard(listener, _ENTRIES_PER_LINE)
-        for back in range(1, _NEWEST_TRACKS + _ENTRIES_PER_LINE, _ENTRIES_PER_LINE):
-            fetch_expected(listener, back)
-    if index + 1 < len(reports) and clock_rows[index + 1] != NO_ROW:
-        listener, last = memory.listeners[reports[index + 1]["array"]], memory.scratch["last_heard"]
-        fetch(at(memory.heard, last + 2), WHOLE_LINES + 1)
-        fetch(at(memory.reports, last + 2), _REPORT_LINES)
-        for back in range(1, 1 + _NEWEST_TRACKS):
-            serial = listener["expected"][(listener["num_expected"] - back) % AWAITED]
-            fetch(at(memory.tracks, serial), _ARRIVAL_LINES)
-        for back in range(1, 1 + _ENTRIES_PER_LINE):
-            place = (listener["num_heard"] - back) % RECENT
-            fetch(at(memory.heard, listener["heard"][place]), WHOLE_LINES)
-            # One that has yet to settle may now be read as it came.
-            unsettled = listener["heard_s"][place] > listener["settled_s"]
-            fetch(at(memory.reports, listener["heard"][place] * unsettled), _REPORT_LINES)
+def fetch_tracks(memory: Memory, places: range) -> None:
+    """Fetch the sources of the tracks at some places in a timeline."""
+    for place in places:
+        fetch(at(memory.tracks, serial_at(memory, place)), SOURCE_LINES)

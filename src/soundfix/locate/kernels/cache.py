@@ -24,15 +24,20 @@ def in_lines(fields: list[Any]) -> np.dtype[Any]:
 
 
 def zeros_on_lines(count: int, dtype: np.dtype[Any]) -> Table:
-    """Return a table of zeros that begins where a line does."""
+    """Return a table of zeros that begins where a line does. Its `base` is the same table."""
     space = np.zeros(count * dtype.itemsize + LINE_BYTES, np.uint8)
-    return np.frombuffer(space.data, dtype, count, -space.ctypes.data % LINE_BYTES)
+    return np.frombuffer(space.data, dtype, count, -space.ctypes.data % LINE_BYTES)[:]
 
 
 def offset_of(dtype: np.dtype[Any], field: str) -> int:
     """Return the number of bytes before a field of a record."""
     assert dtype.fields
     return dtype.fields[field][1]
+
+
+def lines_before(dtype: np.dtype[Any], field: str) -> int:
+    """Return the number of lines that hold all that comes before a field of a record."""
+    return -(-offset_of(dtype, field) // LINE_BYTES)
 
 
 @inlined

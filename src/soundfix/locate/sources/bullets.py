@@ -49,7 +49,13 @@ _STEP_M, _STEP_RAD = 120.0, 0.35
 @kernel
 def cone_rad(along_m: float) -> float:
     """Return the usual angle between a bullet's path and the way that its shock goes, this far along."""
-    return math.acos(min(_SLOWNESS + _SLOWING_PER_M * along_m, _MOST_SLOWNESS))
+    return math.acos(cone_cosine(along_m))
+
+
+@kernel
+def cone_cosine(along_m: float) -> float:
+    """Return the cosine of that angle."""
+    return min(_SLOWNESS + _SLOWING_PER_M * along_m, _MOST_SLOWNESS)
 
 
 @kernel

@@ -7,24 +7,21 @@ from the range times that angle's cosine. That is the quick test, and a fit of t
 
 import math
 
-from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
+from soundfix.locate.associate.drafts import gain_by_joining
 from soundfix.locate.associate.events import event_of
 from soundfix.locate.associate.evidence import find_witnesses
 from soundfix.locate.associate.routine import ROUTINE_HZ_PER_KM2
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.ahead import fetch_reports
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.sources.bullets import aim_shot, cone_rad, fit_shot, foresee, turn_between
-from soundfix.locate.state.memory import (
-    CRACKS,
-    NOBODY,
-    RECENT,
-    STAND_IN,
-    Memory,
-    at,
-    heard_between,
-)
+from soundfix.locate.sources.bullets import aim_shot, cone_cosine, fit_shot, foresee, turn_between
+from soundfix.locate.state.holds import FIRM, HELD, hold_on
+from soundfix.locate.state.memory import CRACKS, NOBODY, STAND_IN, YOUNG, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.arrays import Floats
 from soundfix.model.report import GUNSHOT_KIND
 
@@ -110,7 +107,8 @@ def _may_be_crack(shot: Record, heard: Record) -> bool:
         return False
     aside_m = range_m * math.sqrt(max(1 - cosine**2, 0.0))
     beyond_m = range_m * cosine - _FARTHEST_CRACK * shot["half_range_m"]
-    return bool(beyond_m < 0 or beyond_m < aside_m / math.tan(_shock_rad(aside_m)))
+    shock = _shock_cosine(aside_m)
+    return bool(beyond_m * math.sqrt(1 - shock**2) < aside_m * shock)
 
 
 @kernel
@@ -119,16 +117,16 @@ def _heading_rad(shot: Record, heard: Record) -> float:
     east_m, north_m = heard["x_m"] - shot["source"][0], heard["y_m"] - shot["source"][1]
     aside_m = north_m * heard["east"] - east_m * heard["north"]
     going_rad = math.atan2(-heard["north"], -heard["east"])
-    return going_rad - math.copysign(_shock_rad(abs(aside_m)), aside_m)
+    return going_rad - math.copysign(math.acos(_shock_cosine(abs(aside_m))), aside_m)
 
 
 @kernel
-def _shock_rad(aside_m: float) -> float:
-    """Return the usual angle of the shock whose ray passes this far from the muzzle.
+def _shock_cosine(aside_m: float) -> float:
+    """Return the cosine of the usual angle of the shock whose ray passes this far from the muzzle.
 
     That distance is the shed point's times the angle's sine.
     """
-    return cone_rad(aside_m / math.sin(cone_rad(aside_m)))
+    return cone_cosine(aside_m / math.sqrt(1 - cone_cosine(aside_m) ** 2))
 
 
 @kernel
@@ -138,7 +136,9 @@ def odds_of_cracks(scene: Scene, memory: Memory, shot: Record, reports: Record) 
     for k in range(reports["count"]):
         if _may_be_crack(shot, at(memory.heard, reports["members"][k])):
             cracks, count = cracks | 1 << k, count + 1
-    if 3 * count <= reports["count"]:
+    if 3 * count <= reports["count"] or (
+        count < _AGREEING_FIRST and not has_rifles(memory.scratch, shot["family"])
+    ):
         return -math.inf
     share = bullet_share(memory.scratch, shot["family"])
     return _find_bullet(scene, memory, shot, reports, cracks) + math.log(
@@ -216,19 +216,22 @@ def _commonest_heading(headings_rad: Floats, count: int, left: int) -> tuple[flo
 @kernel
 def gather_cracks(scene: Scene, memory: Memory, shot: Record, listed: bool) -> None:
     """Make the draft at CRACKS of the reports that may be a shot's cracks: those on the feed, or the rest."""
-    scratch, loose = memory.scratch, memory.drafts[CRACKS]
+    scratch, loose, most = memory.scratch, memory.drafts[CRACKS], FIRM if listed else HELD
     find_witnesses(scene, memory, shot)
-    fetch_reports(scene, memory, scratch["num_near"], shot["source"][3], 1)
+    fetch_reports(scene, memory, scratch["num_near"], shot["source"][3], 1, most)
     loose["count"] = 0
     for index in range(scratch["num_near"]):
         post = scene.posts[scratch["near"][index]]
         listener, arrival_s = memory.listeners[post["array"]], arrival(shot, post)[1]
-        for place in heard_between(listener, max(shot["source"][3], arrival_s - LONGEST_LEAD_S), arrival_s):
-            serial = listener["heard"][place % RECENT]
+        for place in heard_between(
+            memory, listener, max(shot["source"][3], arrival_s - LONGEST_LEAD_S), arrival_s
+        ):
+            serial = serial_at(memory, place)
             heard = at(memory.heard, serial)
             # A crack that has been set aside still shows its bullet.
             if (
-                heard["serial"] != serial
+                hold_on(memory, serial) > most
+                or heard["serial"] != serial
                 or heard["frame"] != shot["frame"]
                 or loose["count"] == _MOST_GATHERED
             ):

@@ -8,7 +8,7 @@ The best flight is weighed against the same shot with no bullet. See journal/bug
 
 import math
 
-from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
+from soundfix.locate.associate.drafts import gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array, window_s
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.associate.volleys import has_few_sounds, is_next_shot, may_be_two_shots
@@ -26,20 +26,22 @@ from soundfix.locate.sources.bullets import (
 )
 from soundfix.locate.sources.cracks import LONGEST_LEAD_S, MOST_CRACKS, bullet_share
 from soundfix.locate.state.memory import (
-    AWAITED,
     CRACKS,
     MAX_MEMBERS,
     NOBODY,
-    RECENT,
     SHOT_STATE,
     STAND_IN,
+    YOUNG,
     Memory,
     at,
-    expected_between,
-    heard_between,
     is_listening,
 )
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    expected_between,
+    heard_between,
+    serial_at,
+)
 from soundfix.model.report import GUNSHOT_KIND
 
 # A muzzle is sought with these sigmas of place and time.
@@ -103,9 +105,9 @@ def is_of_flight(scene: Scene, memory: Memory, track: Record) -> bool:
         return False
     heard, pool = at(memory.heard, track["members"][0]), memory.drafts[CRACKS]
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
-    for place in expected_between(listener, time_s - LONGEST_LEAD_S, time_s + LONGEST_LEAD_S):
-        shot = at(memory.tracks, listener["expected"][place % AWAITED])
-        if shot["serial"] == listener["expected"][place % AWAITED] and shot["count"] > track["count"]:
+    for place in expected_between(memory, listener, time_s - LONGEST_LEAD_S, time_s + LONGEST_LEAD_S):
+        shot = at(memory.tracks, serial_at(memory, place))
+        if shot["serial"] == serial_at(memory, place) and shot["count"] > track["count"]:
             odds, cracks = seek_flight(scene, memory, shot)
             count = num_cracks = 0
             for k in range(pool["count"] if odds > max(track["support"], 0.0) + _OVER_SECOND_GUN else 0):
@@ -126,7 +128,7 @@ def _is_on_calm_ground(scene: Scene, memory: Memory, track: Record) -> bool:
         heard = at(memory.heard, track["members"][k])
         if heard["clock_var"] > _VAGUE_CLOCK_S**2:
             listener = memory.listeners[heard["array"]]
-            count += not len(heard_between(listener, time_s - _SILENCE_S, time_s - LONGEST_LEAD_S))
+            count += not len(heard_between(memory, listener, time_s - _SILENCE_S, time_s - LONGEST_LEAD_S))
     return bool(2 * count > track["count"])
 
 
@@ -206,8 +208,8 @@ def _best_report(
     listener, stand_in = memory.listeners[post["array"]], memory.drafts[STAND_IN]
     reaches = flight_chance(foresee(memory, post, as_crack))
     best, best_gain = NOBODY, -math.inf
-    for place in _about_shot(listener, line, post):
-        serial = listener["heard"][place % RECENT]
+    for place in _about_shot(memory, listener, line, post):
+        serial = serial_at(memory, place)
         if serial != taken and _is_open(memory, line, serial):
             gain = gain_by_joining(scene.laws, stand_in, at(memory.heard, serial))
             if gain > max(best_gain, 0.0):
@@ -224,16 +226,18 @@ def _count_open(scene: Scene, memory: Memory, line: Record) -> int:
     for index in range(memory.scratch["num_near"]):
         post = scene.posts[memory.scratch["near"][index]]
         listener = memory.listeners[post["array"]]
-        for place in _about_shot(listener, line, post):
-            count += _is_open(memory, line, listener["heard"][place % RECENT])
+        for place in _about_shot(memory, listener, line, post):
+            count += _is_open(memory, line, serial_at(memory, place))
     return count
 
 
 @kernel
-def _about_shot(listener: Record, line: Record, post: Record) -> range:
+def _about_shot(memory: Memory, listener: Record, line: Record, post: Record) -> range:
     """Return the places of the reports that an array made between a shot and the passing of its blast."""
     due_s, slack_s = arrival(line, post)[1], window_s(line, listener)
-    return heard_between(listener, max(line["source"][3], due_s - LONGEST_LEAD_S) - slack_s, due_s + slack_s)
+    return heard_between(
+        memory, listener, max(line["source"][3], due_s - LONGEST_LEAD_S) - slack_s, due_s + slack_s
+    )
 
 
 @kernel

@@ -12,8 +12,11 @@ from soundfix.locate.associate.evidence import could_be_image, neighbours, share
 from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import AWAITED, Memory, at
+from soundfix.locate.state.memory import Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    serial_at,
+)
 
 _LONGEST_DETOUR_S = 5.0
 # Two fits are of one moment if they are within so many sigmas, but no less and no more than these times.
@@ -27,9 +30,8 @@ def is_image(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a fitted track is the image of another, which has at least as many reports."""
     if not is_on_quiet_site(track):
         return False
-    serials, places = neighbours(scene, memory, track, _LONGEST_DETOUR_S, 0.0)
-    for place in places:
-        serial = serials[place % AWAITED]
+    for place in neighbours(scene, memory, track, _LONGEST_DETOUR_S, 0.0):
+        serial = serial_at(memory, place)
         other = at(memory.tracks, serial)
         if (
             other["serial"] != serial

@@ -28,8 +28,12 @@ from soundfix.locate.sources.plane_waves import (
     odds_of_front,
     odds_of_rumble,
 )
-from soundfix.locate.state.memory import AWAITED, CRACKS, FRONT, LISTED, NOBODY, Memory, at, expected_between
+from soundfix.locate.state.memory import CRACKS, FRONT, LISTED, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    expected_between,
+    serial_at,
+)
 
 # A mimic ends a track if it is better by these log odds.
 _DECISIVE = 3.0
@@ -102,8 +106,8 @@ def _find_shot(scene: Scene, memory: Memory, track: Record) -> tuple[int, float]
         return best, math.inf
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
     is_shot = may_be_rifle(scene, memory.scratch, track["kind"])
-    for place in expected_between(listener, time_s - _LATEST_S, time_s + LONGEST_LEAD_S):
-        serial = listener["expected"][place % AWAITED]
+    for place in expected_between(memory, listener, time_s - _LATEST_S, time_s + LONGEST_LEAD_S):
+        serial = serial_at(memory, place)
         shot = at(memory.tracks, serial)
         is_known = shot["serial"] == serial and serial != track["serial"] and shot["count"] >= 3
         if is_known and (is_shot or may_be_rifle(scene, memory.scratch, shot["kind"])):

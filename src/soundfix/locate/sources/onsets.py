@@ -10,8 +10,11 @@ from soundfix.locate.beams import USUAL_HZ, runs_hz_per_m2
 from soundfix.locate.fit.beyond import ramp
 from soundfix.locate.fit.measure import arrival, compare, log_odds, robust_weights, time_density
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import Memory, at, heard_between
+from soundfix.locate.state.memory import Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+)
 
 FEWEST_AIMED = 2
 """With fewer directions than this no two rays cross, and a place rests on times alone."""
@@ -53,7 +56,9 @@ def _leaves_reports_out(scene: Scene, memory: Memory, line: Record) -> bool:
     for index in range(memory.scratch["num_near"]):
         post = scene.posts[memory.scratch["near"][index]]
         due_s = arrival(line, post)[1]
-        around = heard_between(memory.listeners[post["array"]], due_s - ECHO_WINDOW_S, due_s + ECHO_WINDOW_S)
+        around = heard_between(
+            memory, memory.listeners[post["array"]], due_s - ECHO_WINDOW_S, due_s + ECHO_WINDOW_S
+        )
         if len(around) > int(place_of_array(memory, line, post["array"]) < line["count"]):
             return True
     return False

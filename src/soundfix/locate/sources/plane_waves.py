@@ -25,17 +25,12 @@ from soundfix.locate.fit.measure import (
     time_density,
 )
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import (
-    FRONT,
-    MAX_MEMBERS,
-    NOBODY,
-    RECENT,
-    Memory,
-    at,
-    heard_between,
-    is_listening,
-)
+from soundfix.locate.state.memory import FRONT, MAX_MEMBERS, NOBODY, Memory, at, is_listening
 from soundfix.locate.state.scene import Scene, find_district, label_odds
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.model.measurement import Sensing
 from soundfix.model.vectors import level_length
 
@@ -254,8 +249,8 @@ def _ask(scene: Scene, memory: Memory, anchor: Record, post: Record, apart_m: fl
         return 0.0
     arrival_s, span_s = arrival(front, post)[1], _WINDOW_S + _WINDOW_S_PER_M * apart_m
     odds, best, best_odds = 1 - _DETECTION * share_delivered(memory.scratch, arrival_s), NOBODY, _JOIN_ODDS
-    for place in heard_between(listener, arrival_s - span_s, arrival_s + span_s):
-        serial = listener["heard"][place % RECENT]
+    for place in heard_between(memory, listener, arrival_s - span_s, arrival_s + span_s):
+        serial = serial_at(memory, place)
         heard = at(memory.heard, serial)
         if not is_readable(heard, serial, front["frame"]):
             continue

@@ -7,7 +7,7 @@ unknown, and judged like the bang by what the arrays about that muzzle have repo
 
 import math
 
-from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
+from soundfix.locate.associate.drafts import gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.associate.routine import is_routine
@@ -31,14 +31,17 @@ from soundfix.locate.state.memory import (
     CARRIES,
     CRACKS,
     NOBODY,
-    RECENT,
     STAND_IN,
+    YOUNG,
     Memory,
     at,
-    heard_between,
     is_listening,
 )
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 
 # Among more reports than this the blasts outvote any crack, unless all are cracks from one side of the path.
 _MOST_REPORTS = 5
@@ -284,11 +287,11 @@ def _ask_witnesses(scene: Scene, memory: Memory, line: Record, has_bullet: bool)
         in_cone = has_bullet and is_in_cone(scratch["shot"], post) and stand_for(memory, post, True) > 0
         first_s = arrival(stand_in, post)[1] if in_cone else blast_s
         span_s = _SIGMAS * sigma_s + _LATE_S
-        places = heard_between(listener, first_s - span_s - listener["dead_s"], blast_s + span_s)
+        places = heard_between(memory, listener, first_s - span_s - listener["dead_s"], blast_s + span_s)
         due = 0.0 if len(places) else share_delivered(scratch, blast_s + sigma_s)
         odds, cracks_odds = 1 - due * min(heard_share, _MOST_DETECTION), 1.0
         for place in places:
-            serial = listener["heard"][place % RECENT]
+            serial = serial_at(memory, place)
             heard = at(memory.heard, serial)
             if heard["serial"] != serial or heard["frame"] != line["frame"]:
                 continue

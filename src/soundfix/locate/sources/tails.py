@@ -13,15 +13,11 @@ from soundfix.locate.associate.evidence import place_of_array
 from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.clutter.retriggers import FASTEST_FIRE_S, LONGEST_GAP_S, TAIL_DB
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import (
-    LISTED,
-    MAX_MEMBERS,
-    NOBODY,
-    RECENT,
-    WITHOUT,
-    Memory,
-    at,
+from soundfix.locate.state.memory import LISTED, MAX_MEMBERS, NOBODY, WITHOUT, Memory, at
+from soundfix.locate.state.timelines import (
     heard_between,
+    serial_at,
+    time_at,
 )
 from soundfix.model.report import GUNSHOT_KIND
 from soundfix.model.vectors import dot, vector
@@ -53,10 +49,10 @@ def is_tail(memory: Memory, track: Record) -> bool:
     for k in range(shot["count"]):
         heard = at(memory.heard, shot["members"][k])
         listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
-        for place in heard_between(listener, time_s + FASTEST_FIRE_S, time_s + LONGEST_GAP_S):
+        for place in heard_between(memory, listener, time_s + FASTEST_FIRE_S, time_s + LONGEST_GAP_S):
             is_new = place_of_array(memory, pool, heard["array"]) == pool["count"] < MAX_MEMBERS
-            if is_new and _are_alike(memory, heard, listener["heard"][place % RECENT]):
-                pool["members"][pool["count"]] = listener["heard"][place % RECENT]
+            if is_new and _are_alike(memory, heard, serial_at(memory, place)):
+                pool["members"][pool["count"]] = serial_at(memory, place)
                 pool["count"] += 1
     return _has_rough_gaps(memory, pool, shot)
 
@@ -88,8 +84,8 @@ def _has_rough_gaps(memory: Memory, track: Record, shot: Record) -> bool:
         for k in range(track["count"]):
             heard = at(memory.heard, track["members"][k])
             listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
-            for place in heard_between(listener, time_s - _VOLLEY_S, time_s - FASTEST_FIRE_S):
-                gap_s = time_s - listener["heard_s"][place % RECENT]
+            for place in heard_between(memory, listener, time_s - _VOLLEY_S, time_s - FASTEST_FIRE_S):
+                gap_s = time_s - time_at(memory, place)
                 as_shot = max(as_shot, _nats_as_same_gun(memory, track, gap_s, sigma_s))
     return as_tail > as_shot + (0.0 if is_weaker else _OVER_LIKE_SHOT)
 
@@ -114,8 +110,10 @@ def _shot_before(memory: Memory, track: Record) -> int:
 def _forerunner(memory: Memory, heard: Record) -> int:
     """Return the serial of the last report of which one could be a retrigger, or NOBODY."""
     listener, found = memory.listeners[heard["array"]], NOBODY
-    for place in heard_between(listener, heard["time_s"] - LONGEST_GAP_S, heard["time_s"] - FASTEST_FIRE_S):
-        serial = listener["heard"][place % RECENT]
+    for place in heard_between(
+        memory, listener, heard["time_s"] - LONGEST_GAP_S, heard["time_s"] - FASTEST_FIRE_S
+    ):
+        serial = serial_at(memory, place)
         if _are_alike(memory, heard, serial):
             found = serial
     return found
@@ -158,9 +156,9 @@ def _nats_as_same_gun(memory: Memory, track: Record, gap_s: float, sigma_s: floa
     for k in range(track["count"]):
         heard, density = at(memory.heard, track["members"][k]), 0.0
         listener, due_s = memory.listeners[heard["array"]], heard["time_s"] - gap_s
-        for place in heard_between(listener, due_s - 4 * sigma_s, due_s + 4 * sigma_s):
-            if _are_alike(memory, heard, listener["heard"][place % RECENT]):
-                density = max(density, _bell(listener["heard_s"][place % RECENT] - due_s, sigma_s))
+        for place in heard_between(memory, listener, due_s - 4 * sigma_s, due_s + 4 * sigma_s):
+            if _are_alike(memory, heard, serial_at(memory, place)):
+                density = max(density, _bell(time_at(memory, place) - due_s, sigma_s))
         nats += math.log(_FITTING_SHARE * density + _ODD_HZ)
     return nats
 

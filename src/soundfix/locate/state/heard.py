@@ -14,15 +14,15 @@ HEARD = in_lines(
         ("frame", "i4"),
         ("east", "f4"),  # this and the next are its direction as a horizontal unit vector
         ("north", "f4"),
-        ("family", "i4"),
+        ("bearing_var", "f4"),  # of those
+        ("family", "i1"),
         ("aimed", "?"),
         ("usable", "?"),
         ("retrigger", "i1"),  # which of its sound's retriggers it is, or 0: see retriggers.py
-        ("raining", "?"),  # whether its array's surge was rain: see marks.py
         # The second line.
         ("z_m", "f8"),
         ("array", "i4"),
-        ("bearing_var", "f4"),  # of `east` and `north`
+        ("kind", "i4"),
         ("toward_x", "f4"),  # the likeliest unit vector toward the sound, in the frame
         ("toward_y", "f4"),
         ("toward_z", "f4"),
@@ -58,7 +58,7 @@ HEARD = in_lines(
         ("misprint_hz", "f4"),  # the rate of other sounds' reports with a misprinted time: see misprints.py
         ("placement", "i4"),
         ("region", "i4"),
-        ("kind", "i4"),
+        ("raining", "?"),  # whether its array's surge was rain: see marks.py
         ("event", "i8"),  # the event that last listed it, and the line that did
         ("line", "i8"),
         # The fifth, which only a surge or a quiet site needs.

@@ -11,13 +11,10 @@ import numpy as np
 
 from soundfix.compiler.simd import WIDTH
 from soundfix.locate.clutter.retriggers import CHAINS
-from soundfix.locate.kernels.cache import in_lines, zeros_on_lines
+from soundfix.locate.kernels.cache import in_lines
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.heard import HEARD
-from soundfix.locate.state.proposed import EVENT, PROPOSED
 from soundfix.locate.state.scene import FAMILIES, MAX_NEAR
-from soundfix.locate.state.told import TOLD
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import inlined
 from soundfix.model.report import REPORT
 from soundfix.model.tables import extended
@@ -28,14 +25,20 @@ HORIZON_S = 12.0
 """A report whose site time is farther than this from its receipt is ignored."""
 RETENTION_S = 18.0
 """The horizon, and time for a sound to cross all the arrays that hear it."""
+LOOK_BACK_S = 120.0
+"""No sound is judged by anything older. A bird's perch is remembered the longest."""
 LEAST_RETENTION_S = 6.0
 """When memory is full, what is this old makes way. By then a sound has had all but its stragglers."""
 MAX_MEMBERS = 48
 """More reports than this add nothing to a fix that the errors of the map do not swamp."""
+YOUNG = 4
+"""A track with no more members than this may still be a mistake, so all its reports are open to rivals."""
 RECENT = 64
 """An array's reports that it can be asked for: some seconds' worth, even if it is never quiet."""
 AWAITED = 256
 """The same for the tracks that are due at it, which are several times as many as it reports."""
+BLOCK_SIZES = (4, 20, 80, 320)
+"""The entries that a timeline may have room for: see timelines.py. Each size fills whole cache lines."""
 BEAMS = 8
 """The runs that one array can be expected to hear at once."""
 MAX_KIN = 8
@@ -77,7 +80,6 @@ TRACK = in_lines(
         ("speed_var", "f8"),
         ("wind_var", "f8"),
         ("gap_s", "f8"),  # since the shot before it in a volley: see volleys.py
-        ("of_rounds", "?"),  # whether it is of automatic fire, whose gap counts from the first round
         ("covariance", "f8", (4, 4)),
         ("odds", "f8"),  # log odds against both of the explanations in `support` and `originality`
         ("born_s", "f8"),
@@ -95,6 +97,7 @@ TRACK = in_lines(
         ("ground_gradient", "f8", 2),
         ("ground_var", "f8"),
         ("hill_m", "f8"),  # how far from that plane a hill could put it: see hills.py
+        ("of_rounds", "?"),  # whether it is of automatic fire, whose gap counts from the first round
         ("region", "i4"),
         ("placement", "i4"),  # the nearest member's
         ("members", "i8", MAX_MEMBERS),
@@ -132,7 +135,14 @@ RUN = extended(
     ("confirmed", "?"),  # it has lasted, so no chance or single sound made it
 )
 
-# One array's recent past: two rings, each kept in order of time.
+ENTRY = np.dtype([("time_s", "f8"), ("serial", "i8")])
+"""A report or a track, in an array's timeline."""
+# The places of a timeline, and the end of its block with the place of its size in BLOCK_SIZES.
+_SPAN, _BLOCK = (
+    np.dtype([(name, "i4") for name in names]) for names in (("first", "stop"), ("stop", "size"))
+)
+
+# One array's recent past.
 LISTENER = in_lines(
     [
         ("reachable", "?"),
@@ -144,17 +154,19 @@ LISTENER = in_lines(
         ("reach", "f4"),  # the share of its usual range that it has: see activity.py
         ("counted_s", "f8"),
         ("listening_s", "f8"),  # since when they have been counted; infinite until then
-        ("newest_s", "f8"),  # the last time in `heard_s`
-        ("num_heard", "i8"),
+        ("newest_s", "f8"),  # the last time in the next, which is the timeline of its reports
+        ("heard", _SPAN),
         ("clock_sigma_s", "f8"),
         # The second line and the third, which neighbours also read.
-        ("num_expected", "i8"),
+        ("expected", _SPAN),  # the timeline of the tracks whose sounds reach it
+        ("expected_block", _BLOCK),
         ("dead_s", "f8"),  # how long it is deaf after a report
         ("perches", "f4", 2),  # how many of its last strays in a surge came from a perch, and of how many
         ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
         ("sounds", "f4", 2),
         ("carried", "f4", (2, len(CARRIES))),
         # The rest is seldom read but for its own reports.
+        ("heard_block", _BLOCK),
         ("allowance", "f4"),  # reports that it may still send at once
         ("allowance_s", "f8"),
         ("shortest_gap_s", "f4"),  # between two of its reports lately: see detectors.py
@@ -167,6 +179,7 @@ LISTENER = in_lines(
         ("surge_hz", "f4"),
         ("district_surge_hz", "f4"),
         ("district_hz", "f4"),  # all the strays of the average array near it
+        ("surged_s", "f8"),  # the time of the last of its reports that was weighed in a surge
         ("spent", "f8"),  # on searches, and not yet earned back by the next: see budget.py
         ("spent_s", "f8"),
         ("activity_s", "f8"),  # when the next two and `reach` were set: see activity.py
@@ -176,15 +189,13 @@ LISTENER = in_lines(
         ("front_rad", "f4"),
         ("steady_s", "f8"),  # when a faint run was last sought from it: see sustained/faint.py
         ("settled_s", "f8"),  # its reports up to this time are counted in the next three
-        ("chains", CHAINS),
         ("num_strays", "f4"),
         ("strays", "f4", BEARING_BINS),
-        ("heard_s", "f8", RECENT),
-        ("heard", "i8", RECENT),
-        ("expected_s", "f8", AWAITED),  # when a track's sound reaches it
-        ("expected", "i8", AWAITED),
+        ("chains", CHAINS),
     ]
 )
+
+SPOT = np.dtype([("x_m", "f8"), ("y_m", "f8")])
 
 DEADLINE = np.dtype([("due_s", "f8"), ("track", "i8")])
 """`track` is a serial, or an orphaned event's number with its sign turned."""
@@ -240,6 +251,8 @@ SCRATCH = np.dtype(
         ("now_s", "f8"),
         ("streaming", "?"),  # false in a batch, which proposes nothing and knows of no radio
         ("following", "?"),  # see following.py
+        ("wants_room", "?"),  # the next report would take a recent one's slot, and the rings may still grow
+        ("most_reports", "i8"),  # that they may grow to hold
         ("next_told", "i8"),
         ("last_heard", "i8"),
         ("last_track", "i8"),
@@ -254,6 +267,8 @@ SCRATCH = np.dtype(
         ("bullets_seen", "f8", FAMILIES),
         ("last_number", "i8"),
         ("last_line", "i8"),
+        ("num_entries", "i8"),  # that blocks have been made of, and the first free block of each size
+        ("free_blocks", "i8", len(BLOCK_SIZES)),
         ("num_deadlines", "i8"),
         ("num_proposed", "i8"),
         ("num_proposed_ids", "i8"),
@@ -293,6 +308,8 @@ SCRATCH = np.dtype(
         ("kept", "i8", MAX_CANDIDATES + WIDTH),  # the places that have passed a sieve
         ("candidates", _CANDIDATE, MAX_CANDIDATES),
         ("rays", [("serial", "i8"), ("weight", "f8")], MAX_CANDIDATES),  # see aircraft.py
+        ("nearby", "i8", AWAITED),  # the serials of the tracks about a place
+        ("weighed", "f8", (2, WIDTH)),  # the odds of two sets of reports on each of a few places
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_ranks", "f8", MAX_PARTNERS),
@@ -327,12 +344,6 @@ RIFLES = ("shots_seen", "bullets_seen")
 
 # One step may revise every track that it gathers from or robs, and retract their events.
 PROPOSALS_PER_STEP = 3 * MAX_MEMBERS + 8
-_OUTBOX = 8 * PROPOSALS_PER_STEP
-_REPORTS_PER_TRACK = 4
-_FIRST_STEADY_SHARE = 0.5  # as in a chorus, until the site shows that it has none
-_LONG_AGO_S = -1e12  # before any report's time, and finite so that it can be faded from
-# Few arrays tell more than three runs apart, and a run takes a dozen arrays.
-_ARRAYS_PER_RUN, _LEAST_RUNS = 4, 64
 
 
 class Memory(NamedTuple):
@@ -340,7 +351,11 @@ class Memory(NamedTuple):
     reports: Table
     """`REPORT` rows, slot for slot beside `heard`."""
     heard: Table
+    holds: Ints
+    """Slot for slot too: see holds.py."""
     tracks: Table
+    spots: Table
+    """Where each track is, slot for slot. Many fit in a cache line, so those far off need not be fetched."""
     drafts: Table
     """Tracks that hold no reports: the one being tried, the best so far, and those from LINE on."""
     runs: Table
@@ -348,6 +363,8 @@ class Memory(NamedTuple):
     events: Table
     listeners: Table
     """By array."""
+    entries: Table
+    """The listeners' timelines. It has room for the busiest, but takes memory only as far as it is used."""
     degraded: Table
     """By region."""
     deadlines: Table
@@ -357,82 +374,6 @@ class Memory(NamedTuple):
     told: Table
     """The lines to take in this step, while it follows another locator."""
     told_ids: Ints
-
-
-def empty_memory(streaming: bool) -> Memory:
-    scratch = np.zeros(1, SCRATCH)[0]
-    scratch["streaming"], scratch["now_s"], scratch["sweep_s"] = streaming, -np.inf, np.inf
-    scratch["steady_share"] = _FIRST_STEADY_SHARE
-    return Memory(
-        scratch=scratch,
-        reports=np.zeros(_REPORTS_PER_TRACK, REPORT),
-        heard=np.zeros(_REPORTS_PER_TRACK, HEARD),
-        tracks=np.zeros(1, TRACK),
-        drafts=np.zeros(WITHOUT + 1, TRACK),
-        runs=np.zeros(_LEAST_RUNS, RUN),
-        events=np.zeros(1, EVENT),
-        listeners=_begin(zeros_on_lines(1, LISTENER)),
-        degraded=np.zeros(0, np.bool_),
-        deadlines=np.zeros(1, DEADLINE),
-        proposed=np.zeros(_OUTBOX, PROPOSED),
-        proposed_ids=np.zeros(_OUTBOX * MAX_MEMBERS, np.int64),
-        told=np.zeros(0, TOLD),
-        told_ids=np.zeros(0, np.int64),
-    )
-
-
-def with_room(memory: Memory, num_arrays: int, num_reports: int, space: Table | None = None) -> Memory:
-    """Return the same memory with room for at least this much. New arrays count as reachable.
-
-    Its listeners grow in place if they are the start of a `space` of zeros.
-    """
-    if num_arrays > len(memory.listeners):
-        listeners = (space_for(memory.listeners, num_arrays) if space is None else space)[:num_arrays]
-        _begin(listeners[len(memory.listeners) :])
-        memory = memory._replace(listeners=listeners)
-    if num_arrays // _ARRAYS_PER_RUN > len(memory.runs):
-        runs = np.zeros(1 << (num_arrays // _ARRAYS_PER_RUN - 1).bit_length(), RUN)
-        live = memory.runs[memory.runs["serial"] != NOBODY]
-        runs[live["serial"] % len(runs)] = live
-        memory = memory._replace(runs=runs)
-    if num_reports > len(memory.heard):
-        size = 1 << (num_reports - 1).bit_length()
-        deadlines = np.zeros(size // _REPORTS_PER_TRACK, DEADLINE)
-        deadlines[: len(memory.deadlines)] = memory.deadlines
-        last_heard, last_track = memory.scratch["last_heard"], memory.scratch["last_track"]
-        memory = memory._replace(
-            reports=_widen(memory.reports, last_heard, size),
-            heard=_widen(memory.heard, last_heard, size),
-            tracks=_widen(memory.tracks, last_track, len(deadlines)),
-            events=_widen(memory.events, memory.scratch["last_number"], len(deadlines)),
-            deadlines=deadlines,
-        )
-    return memory
-
-
-def space_for(listeners: Table, count: int) -> Table:
-    """Return a copy of some listeners with zeros after it, which take no memory until they are written."""
-    space = zeros_on_lines(count, LISTENER)
-    space[: len(listeners)].view(np.uint8)[:] = listeners.view(np.uint8)
-    return space
-
-
-def _begin(listeners: Table) -> Table:
-    listeners["reachable"] = True
-    listeners["settled_s"] = listeners["newest_s"] = -np.inf
-    listeners["listening_s"] = listeners["shortest_gap_s"] = np.inf
-    listeners["creep"] = 1.0
-    for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s", "steady_s"):
-        listeners[name] = _LONG_AGO_S
-    return listeners
-
-
-def _widen(ring: Table, last_serial: int, size: int) -> Table:
-    serials = np.arange(max(last_serial - len(ring), 0), last_serial) + 1
-    wider = zeros_on_lines(size, ring.dtype)
-    raw = np.dtype((np.void, ring.itemsize))
-    wider.view(raw)[serials % size] = ring.view(raw)[serials % len(ring)]
-    return wider
 
 
 @kernel
@@ -452,52 +393,3 @@ def at_each(ring: Table, serials: Ints) -> Record:
 def is_listening(listener: Record) -> bool:
     """Return whether the array's reports would come and be used, so that their absence says something."""
     return bool(listener["reachable"] and listener["usable"] and not listener["unread"])
-
-
-@kernel
-def note_heard(listener: Record, time_s: float, serial: int) -> None:
-    _insert(listener["heard_s"], listener["heard"], listener["num_heard"], time_s, serial)
-    listener["num_heard"] += 1
-    listener["newest_s"] = max(listener["newest_s"], time_s)
-
-
-@kernel
-def note_expected(listener: Record, time_s: float, serial: int) -> None:
-    _insert(listener["expected_s"], listener["expected"], listener["num_expected"], time_s, serial)
-    listener["num_expected"] += 1
-
-
-@inlined
-def heard_between(listener: Record, from_s: float, until_s: float) -> range:
-    """Return the places in `heard`, to be taken modulo RECENT, of the reports between two times."""
-    if listener["newest_s"] < from_s:
-        return range(listener["num_heard"], listener["num_heard"])
-    return _between(listener["heard_s"], listener["num_heard"], from_s, until_s)
-
-
-@inlined
-def expected_between(listener: Record, from_s: float, until_s: float) -> range:
-    """Return the places in `expected`, to be taken modulo AWAITED, of the tracks due between two times."""
-    return _between(listener["expected_s"], listener["num_expected"], from_s, until_s)
-
-
-@kernel
-def _insert(times_s: Floats, serials: Ints, count: int, time_s: float, serial: int) -> None:
-    """Put one more entry in order into one of a listener's rings, which has had `count`."""
-    place, last = count, len(times_s) - 1
-    while place > max(count - last, 0) and times_s[(place - 1) & last] > time_s:
-        times_s[place & last] = times_s[(place - 1) & last]
-        serials[place & last] = serials[(place - 1) & last]
-        place -= 1
-    times_s[place & last], serials[place & last] = time_s, serial
-
-
-@inlined
-def _between(times_s: Floats, count: int, from_s: float, until_s: float) -> range:
-    oldest, stop, last = max(count - len(times_s), 0), count, len(times_s) - 1
-    while stop > oldest and times_s[(stop - 1) & last] > until_s:
-        stop -= 1
-    first = stop
-    while first > oldest and times_s[(first - 1) & last] >= from_s:
-        first -= 1
-    return range(first, stop)

@@ -42,7 +42,7 @@ PROPOSED = np.dtype(
         ("sort", "i8"),
         ("doubt", "i8"),  # a run's, as a place in RUN_DOUBTS
         ("num_kin", "i8"),  # they follow its reports
-        ("is_refinement", "?"),
+        ("is_refinement", "i8"),
     ],
     align=True,
 )

@@ -16,7 +16,8 @@ from soundfix.locate.kernels.reference import by_reference
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal, Sort
-from soundfix.locate.state.memory import MAX_MEMBERS, Memory, at, empty_memory, with_room
+from soundfix.locate.state.memory import MAX_MEMBERS, Memory, at
+from soundfix.locate.state.room import empty_memory, with_room
 from soundfix.locate.state.scene import Scene, lay_out
 from soundfix.locate.sustained.fit import begin, fit_as, move_to
 from soundfix.locate.sustained.labels import begin_labels, learn_labels

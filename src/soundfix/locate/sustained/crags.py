@@ -9,8 +9,11 @@ import math
 from soundfix.locate.associate.evidence import neighbours
 from soundfix.locate.fit.measure import detection
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at
+from soundfix.locate.state.memory import NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    serial_at,
+)
 from soundfix.model.vectors import level_length
 
 # A run is held back at the first log odds. Its past lines count for at most the second, either way.
@@ -89,10 +92,10 @@ def _gather_sounds(
     scene: Scene, memory: Memory, work: Record, line: Record, first_s: float, last_s: float
 ) -> int:
     """List the known sounds that reached the line's place in this span, with shares by how loud they were."""
-    serials, places = neighbours(scene, memory, line, last_s - first_s + _NEAREST_S, _NEAREST_S)
+    places = neighbours(scene, memory, line, last_s - first_s + _NEAREST_S, _NEAREST_S)
     x_m, y_m, count, total = line["state"][0], line["state"][1], 0, 0.0
     for place in places:
-        serial = serials[place % AWAITED]
+        serial = serial_at(memory, place)
         sound = at(memory.tracks, serial)
         if sound["serial"] != serial or sound["number"] == NOBODY or count == len(work["sounds"]):
             continue

@@ -5,7 +5,9 @@ bearing for so long. A seed is steady if its array has done that, and the share 
 """
 
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
+from soundfix.locate.state.holds import FREE, hold_on
+from soundfix.locate.state.memory import Memory, at
+from soundfix.locate.state.timelines import heard_between, serial_at
 from soundfix.locate.sustained.listen import is_loose
 from soundfix.locate.sustained.seeds import BRIEF_S, LONG_S, is_repeat
 from soundfix.model.report import GUNSHOT_KIND
@@ -31,10 +33,14 @@ def is_steady(memory: Memory, seed: Record) -> bool:
     if seed["kind"] == GUNSHOT_KIND:
         return False
     scratch, listener, repeats = memory.scratch, memory.listeners[seed["array"]], 0
-    for place in heard_between(listener, seed["time_s"] - FAINT_S, seed["time_s"] - BRIEF_S):
-        serial = listener["heard"][place % RECENT]
+    for place in heard_between(memory, listener, seed["time_s"] - FAINT_S, seed["time_s"] - BRIEF_S):
+        serial = serial_at(memory, place)
         other = at(memory.heard, serial)
-        if is_loose(other, serial, seed["frame"]) and other["family"] == seed["family"]:
+        if (
+            hold_on(memory, serial) == FREE
+            and is_loose(other, serial, seed["frame"])
+            and other["family"] == seed["family"]
+        ):
             unexplained = other["echo_hz"] + other["lasting_hz"] < other["clutter_hz"]
             repeats += unexplained and is_repeat(seed, other, _REPEAT_SIGMAS)
     scratch["steady_share"] += _SHARE_GAIN * ((repeats >= _STEADY_REPEATS) - scratch["steady_share"])

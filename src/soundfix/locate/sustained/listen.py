@@ -7,15 +7,20 @@ hear the run and do not count against it.
 
 import math
 
-from soundfix.locate.associate.drafts import YOUNG, is_readable
+from soundfix.locate.associate.drafts import is_readable
 from soundfix.locate.associate.evidence import LAST_HEARD
 from soundfix.locate.beams import USUAL_HZ, lasting_hz, likeness, set_beam
 from soundfix.locate.clutter.singers import chorus, is_singers_label
 from soundfix.locate.fit.measure import cue_density, detection
-from soundfix.locate.kernels.ahead import PAIRED_LINES, fetch_reports, fetch_rings
+from soundfix.locate.kernels.ahead import PAIRED_LINES, fetch_listeners, fetch_reports, fetch_timelines
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between, is_listening
+from soundfix.locate.state.holds import FREE, HELD, hold_on
+from soundfix.locate.state.memory import MAX_MEMBERS, NOBODY, YOUNG, Memory, at, is_listening
 from soundfix.locate.state.scene import REACH, Scene, find_near
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 
 # Arrays differ in how often they report one run, as a gamma law of this shape does.
 _RATE_SHAPE = 4.0
@@ -95,8 +100,9 @@ def listen(
     reach_m = usual_m * max(run["loudness"], 1.0)
     radii_m = (LAST_HEARD * reach_m, REACH * reach_m)
     scratch["num_near"] = find_near(scene, run["frame"], point, _WITNESSES, radii_m, scratch["near"])
-    fetch_rings(scene, memory, scratch["num_near"], span_s[0])
-    fetch_reports(scene, memory, scratch["num_near"], span_s[0], PAIRED_LINES)
+    fetch_listeners(scene, memory, scratch["num_near"], 1)
+    fetch_timelines(scene, memory, scratch["num_near"], span_s[0])
+    fetch_reports(scene, memory, scratch["num_near"], span_s[0], PAIRED_LINES, HELD)
     run["half_range_m"], run["count"] = usual_m * run["loudness"], 0
     for index in range(scratch["num_near"]):
         post = scene.posts[scratch["near"][index]]
@@ -148,16 +154,18 @@ def _ask(
     )
     exposure_s = _RATE_SHAPE / usual_hz + listened_s
     odds, count, streams, taken = (1 + usual_hz * listened_s / _RATE_SHAPE) ** -_RATE_SHAPE, 0.0, 0.0, 0
-    places = heard_between(listener, span_s[0], span_s[1])
+    places = heard_between(memory, listener, span_s[0], span_s[1])
     least_hz = _storm_hz(memory, run, listener, places, span_s[1] - span_s[0])
     # A source overhead has hardly any bearing.
     known, speed_mps = run["state_covariance"], math.hypot(run["state"][3], run["state"][4])
     leeway_m = 2 * math.sqrt(known[0, 0] + known[1, 1] + known[2, 2]) + abs(run["state"][2] - run["ground_m"])
     leeway_m += speed_mps * (abs(run["state_s"] - span_s[0]) + range_m / run["speed_mps"]) / 2
     for place in range(places.stop - 1, places.start - 1, -1):
-        serial = listener["heard"][place % RECENT]
+        serial = serial_at(memory, place)
         heard = at(memory.heard, serial)
-        if not (is_readable(heard, serial, run["frame"]) and heard["aimed"]):
+        if hold_on(memory, serial) > HELD or not (
+            is_readable(heard, serial, run["frame"]) and heard["aimed"]
+        ):
             continue
         claim = math.inf if _points_away(run, heard, leeway_m) else _claim_on(memory, heard)
         if claim > _MOST_CLAIM:
@@ -191,9 +199,10 @@ def _storm_hz(memory: Memory, run: Record, listener: Record, places: range, span
     """Return the rate of chance that an array's strays from other directions show, in this very span."""
     count = 0
     for place in places if len(places) > _USUAL_STRAYS else range(0):
-        serial = listener["heard"][place % RECENT]
+        serial = serial_at(memory, place)
         heard = at(memory.heard, serial)
-        if is_loose(heard, serial, run["frame"]) and heard["lasting_hz"] < heard["clutter_hz"]:
+        is_stray = hold_on(memory, serial) == FREE and is_loose(heard, serial, run["frame"])
+        if is_stray and heard["lasting_hz"] < heard["clutter_hz"]:
             count += _points_away(run, heard, 0.0)
     return _CHANCE_MARGIN * max(count - _USUAL_STRAYS, 0) / max(span_s, 1.0)
 

@@ -8,8 +8,13 @@ import math
 from soundfix.locate.associate.events import event_of, retract
 from soundfix.locate.beams import lasting_hz
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import BEAMS, NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.holds import claim
+from soundfix.locate.state.memory import BEAMS, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.locate.sustained.labels import share_labels
 from soundfix.locate.sustained.lines import is_aloft, is_moving
 from soundfix.locate.sustained.workspace import ON_TRIAL
@@ -109,8 +114,8 @@ def explain_past(scene: Scene, memory: Memory, work: Record, run: Record, from_s
     work["num_mistaken"] = 0
     for index in range(memory.scratch["num_near"]):
         listener = memory.listeners[scene.posts[memory.scratch["near"][index]]["array"]]
-        for place in heard_between(listener, from_s, math.inf):
-            serial = listener["heard"][place % RECENT]
+        for place in heard_between(memory, listener, from_s, math.inf):
+            serial = serial_at(memory, place)
             heard = at(memory.heard, serial)
             if heard["serial"] != serial or heard["frame"] != run["frame"]:
                 continue
@@ -119,7 +124,7 @@ def explain_past(scene: Scene, memory: Memory, work: Record, run: Record, from_s
             heard["lasting_hz"] += more_hz
             if heard["track"] != NOBODY:
                 track, lost = at(memory.tracks, heard["track"]), math.log1p(more_hz / other_hz)
-                heard["gain"] -= lost
+                claim(scene, memory, track, heard, heard["gain"] - lost)
                 track["odds"] -= lost
                 track["support"] -= lost
                 if lost > 1 and track["support"] < 0 and event_of(memory, heard) == track["number"]:

@@ -7,11 +7,16 @@ import math
 
 from soundfix.locate.beams import USUAL_HZ
 from soundfix.locate.fit.measure import bearing_odds
-from soundfix.locate.kernels.ahead import WHOLE_LINES, fetch_rings
+from soundfix.locate.kernels.ahead import WHOLE_LINES, fetch_listeners, fetch_timelines
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import MAX_CANDIDATES, RECENT, Memory, at, heard_between
+from soundfix.locate.state.holds import FREE, hold_on
+from soundfix.locate.state.memory import MAX_CANDIDATES, Memory, at
 from soundfix.locate.state.scene import REACH, Scene, find_near
+from soundfix.locate.state.timelines import (
+    heard_between,
+    serial_at,
+)
 from soundfix.locate.sustained.listen import chance_hz, is_loose
 from soundfix.locate.sustained.workspace import STEPS
 from soundfix.model.arrays import Ints
@@ -40,10 +45,14 @@ _REPEAT_SIGMAS = 2.0
 def span_for(memory: Memory, seed: Record) -> float:
     """Return how far back to look, if at all. Only an array that repeats itself hears a run that is old."""
     listener, span_s, strays = memory.listeners[seed["array"]], BRIEF_S, 0
-    for place in heard_between(listener, seed["time_s"] - LONG_S, seed["time_s"]):
-        serial = listener["heard"][place % RECENT]
+    for place in heard_between(memory, listener, seed["time_s"] - LONG_S, seed["time_s"]):
+        serial = serial_at(memory, place)
         other = at(memory.heard, serial)
-        if serial != seed["serial"] and is_loose(other, serial, seed["frame"]):
+        if (
+            serial != seed["serial"]
+            and hold_on(memory, serial) == FREE
+            and is_loose(other, serial, seed["frame"])
+        ):
             if is_repeat(seed, other, _REPEAT_SIGMAS):
                 span_s = LONG_S
             elif other["lasting_hz"] < other["clutter_hz"]:
@@ -106,14 +115,18 @@ def guess_range_m(
 def _gather_rays(scene: Scene, memory: Memory, rays: Ints, seed: Record, num_near: int, from_s: float) -> int:
     """Fill `rays` with the near arrays' loose reports that may meet a seed's ray, and return their number."""
     candidates, num_recent, num_alike, count = memory.scratch["candidates"], 0, 0, 0
-    fetch_rings(scene, memory, num_near, from_s)
+    fetch_listeners(scene, memory, num_near, 1)
+    fetch_timelines(scene, memory, num_near, from_s)
     for index in range(num_near):
         array = scene.posts[memory.scratch["near"][index]]["array"]
         listener = memory.listeners[array]
-        for place in heard_between(listener, math.inf if array == seed["array"] else from_s, math.inf):
-            serial = candidates[num_recent]["serial"] = listener["heard"][place % RECENT]
-            num_recent = min(num_recent + 1, MAX_CANDIDATES - 1)
-            fetch(at(memory.heard, serial), 1)
+        for place in heard_between(
+            memory, listener, math.inf if array == seed["array"] else from_s, math.inf
+        ):
+            serial = candidates[num_recent]["serial"] = serial_at(memory, place)
+            num_recent = min(num_recent + (hold_on(memory, serial) == FREE), MAX_CANDIDATES - 1)
+    for index in range(num_recent):
+        fetch(at(memory.heard, candidates[index]["serial"]), 1)
     for index in range(num_recent):
         serial = candidates[num_alike]["serial"] = candidates[index]["serial"]
         other = at(memory.heard, serial)
