@@ -2,6 +2,9 @@
 
 import os
 import time
+from types import SimpleNamespace
+
+import pytest
 
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles import spare_cpus
@@ -80,3 +83,24 @@ def test_cores_that_mostly_sleep_take_no_processor_from_a_cold_start():
         for _ in range(10):
             allowance.look(1.0, sum(ran_s for ran_s, _ in each_s), harmful_wait_s(1.0, each_s))
         assert allowance.num_cpus == num_cpus
+
+
+@pytest.mark.parametrize("began_s", [0.01, 0.2, 0.4])
+def test_paused_processes_all_run_in_the_same_moments(monkeypatch, tmp_path, began_s):
+    now_s, woken_s = [began_s], []
+
+    def pause(span_us):
+        now_s[0] += span_us / 1e6
+        woken_s.append(now_s[0])
+
+    def sleep(span_s):
+        now_s[0] += span_s + 1e-4
+        if now_s[0] > 1.5:
+            raise OSError
+
+    (path := tmp_path / "told").write_bytes(bytes([spare_cpus._PAUSE]))
+    monkeypatch.setattr(spare_cpus, "time", SimpleNamespace(monotonic=lambda: now_s[0], sleep=sleep))
+    monkeypatch.setattr(spare_cpus, "ctypes", SimpleNamespace(PyDLL=lambda _: SimpleNamespace(usleep=pause)))
+    monkeypatch.setattr(os, "sched_setaffinity", lambda *_: None)
+    spare_cpus._follow(str(path), [0])
+    assert woken_s == pytest.approx([0.425, 0.925, 1.425], abs=1e-3)

@@ -15,6 +15,7 @@ import operator
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
@@ -23,7 +24,7 @@ from soundfix.cluster import children
 from soundfix.cluster.processors import processor_times_s
 
 _VARIABLE = "SOUNDFIX_SPARE_CPUS_FILE"  # It names the node's file, of one byte: how many to leave alone.
-_PAUSE = 255
+_LONG_PAUSE, _PAUSE = 254, 255
 _LOOK_S, _QUIET_LOOK_S = 0.5, 5.0
 _BUSY_CORES = 0.3  # Cores that take less than this are hardly delayed.
 # The shares of their running time for which the cores may wait: before the background gives up a processor,
@@ -36,7 +37,9 @@ _MAPPING_STARVED = 1.0  # Up to this share, districts that lack their first maps
 _PRESSED_SHARE = 0.5
 # Live work is never left more processors than the cores use, with this margin and these for the node.
 _MARGIN, _SERVING_CPUS = 1.25, 1.5
-_PAUSED_SHARE = 0.9  # A paused process still runs for the rest of the time, so that it follows the clocks.
+# Paused processes still run for the rest of each look, all at once, so that they follow the clocks. On a
+# machine that stays full for the next time, they need more than that.
+_PAUSED_SHARES, _LONG_PAUSE_S = {_PAUSE: 0.85, _LONG_PAUSE: 0.5}, 30.0
 # The background is behind once its processors have been idle for less than this share, for so long. A settled
 # site's rounds and jobs end sooner. It has caught up once they have been idle for the next share and time.
 _FULL_SHARE, _BEHIND_S = 0.05, 8.0
@@ -141,7 +144,7 @@ class SpareCpus:
     async def run(self) -> NoReturn:
         """Watch the cores and the node until cancelled."""
         num_cpus = len(os.sched_getaffinity(0))
-        allowance, loan, wait_s = Allowance(num_cpus), Loan(num_cpus), _LOOK_S
+        allowance, loan, wait_s, paused_s = Allowance(num_cpus), Loan(num_cpus), _LOOK_S, 0.0
         looked_s, before, idle_before_s = time.monotonic(), _core_times_s(), processor_times_s()["idle"]
         while True:
             await asyncio.sleep(wait_s)
@@ -163,10 +166,14 @@ class SpareCpus:
                 math.inf if is_late else self.pause_s(),
             )
             allowed = min(allowance.num_cpus + loan.num_cpus, num_cpus)
-            left = min(num_cpus - allowed, _PAUSE - 1) if allowed else _PAUSE
+            paused_s = max(paused_s - span_s, 0.0) if allowed else min(paused_s + span_s, 2 * _LONG_PAUSE_S)
+            pause = _PAUSE if paused_s < _LONG_PAUSE_S else _LONG_PAUSE
+            left = min(num_cpus - allowed, _LONG_PAUSE - 1) if allowed else pause
             os.pwrite(self._file, bytes([left]), 0)
             looked_s, before, idle_before_s = looked_s + span_s, times_s, idle_s
-            wait_s = _LOOK_S if left or ran_s > _BUSY_CORES * span_s / 2 else _QUIET_LOOK_S
+            is_quiet = not left and ran_s < _BUSY_CORES * span_s / 2
+            # A cut site's districts all begin to work within a second of its first sounds.
+            wait_s = _QUIET_LOOK_S if is_quiet and not children.pids("districts_process") else _LOOK_S
 
 
 def _waiting(span_s: float, ran_s: float, waited_s: float) -> float:
@@ -196,13 +203,15 @@ def keep_to_spare_cpus() -> None:
 
 def _follow(path: str, cpus: list[int]) -> None:
     # A call through `PyDLL` keeps Python's lock, so the other threads stop once they need it.
-    sleep_holding_lock, last = ctypes.PyDLL(None).usleep, 0
+    sleep_holding_lock, told = ctypes.PyDLL(None).usleep, deque([0], maxlen=3)
     with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
         while True:
-            (left,) = os.pread(file.fileno(), 1, 0)
-            for task in os.listdir("/proc/self/task") if left or last else ():
+            told.append(left := os.pread(file.fileno(), 1, 0)[0])
+            # A new thread has its parent's processors, so a change is made twice, lest one slip through.
+            for task in os.listdir("/proc/self/task") if len(set(told)) > 1 else ():
                 with contextlib.suppress(OSError):  # A thread has ended.
                     os.sched_setaffinity(int(task), cpus[min(left, len(cpus) - 1) :])
-            paused_s, last = _PAUSED_SHARE * _LOOK_S * (left == _PAUSE), left
-            sleep_holding_lock(round(1e6 * paused_s))
-            time.sleep(_LOOK_S - paused_s)
+            # All processes pause together. In turn, six of them would fill most of a processor.
+            if (paused_s := _PAUSED_SHARES.get(left, 0.0) * _LOOK_S - time.monotonic() % _LOOK_S) > 0:
+                sleep_holding_lock(round(1e6 * paused_s))
+            time.sleep(-time.monotonic() % _LOOK_S)
