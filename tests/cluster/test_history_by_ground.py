@@ -40,17 +40,19 @@ def store(tmp_path_factory):
 
 @pytest.fixture
 def history(store, monkeypatch):
-    history, unpack = (
-        ArchiveHistory(store.path, archive := Archive(store.path), STOP_ID, 0),
-        reports.unpack_reports,
-    )
-    history.unpacked = []
+    history = ArchiveHistory(store.path, archive := Archive(store.path), STOP_ID, 0)
+    history.unpacked, unpack, pick = [], reports.unpack_table, reports.Picker.__call__
 
     def counting(block):
         history.unpacked.append(len(rows := unpack(block)))
         return rows
 
-    monkeypatch.setattr(reports, "unpack_reports", counting)
+    def picking(picker, block):
+        counting(block)
+        return pick(picker, block)
+
+    monkeypatch.setattr(reports, "unpack_table", counting)
+    monkeypatch.setattr(reports.Picker, "__call__", picking)
     yield history
     archive.close()
 
@@ -110,3 +112,15 @@ def test_a_backfill_s_jobs_leave_no_files_for_the_garbage_collector(store, histo
         assert num_open() <= before + 1
     finally:
         gc.enable()
+
+
+def test_a_reader_keeps_only_its_own_ground_s_reports_and_serves_any_part_of_it_from_those(store, history):
+    archive, arrays = history._archive, store.site.plan.own(5, NUM_ARRAYS)
+    own = archive.reports_of(arrays, 0, STOP_ID)
+    assert sum(table.nbytes for table in archive.blocks.kept._tables.values()) < 1.1 * own.nbytes
+    count = len(history.unpacked)
+    for some in (arrays[::3], np.append(arrays[:5], store.site.plan.own(7, NUM_ARRAYS)[:5]), arrays[:0]):
+        wanted = store.rows[np.isin(store.rows["array"], some)]
+        assert archive.reports_of(some, 0, STOP_ID).tobytes() == wanted.tobytes()
+        assert (len(history.unpacked) == count) == (len(some) != 10)
+        count = len(history.unpacked)

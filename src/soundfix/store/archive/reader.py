@@ -95,6 +95,7 @@ class Archive(Database):
         """By chunk, and by the cursor of its first line: each block that has been read."""
         self._array_names: list[str] = []
         self._names_row = 0
+        self._picker = report_blocks.Picker()
         self._unpacked: dict[tuple[str, ...], tuple[int, Tables]] = {}
         self._may_be_frozen = True
         try:
@@ -258,9 +259,9 @@ class Archive(Database):
             if arrays is None:
                 parts = list(map(sift, itertools.chain(old, report_blocks.read_blocks(self.blocks, test))))
             else:
-                new = report_blocks.read_blocks(
-                    self.blocks, test, report_blocks.with_arrays(self.blocks, arrays)
-                )
+                self._picker = self._picker.covering(arrays)
+                on_their_ground = report_blocks.with_arrays(self.blocks, arrays)
+                new = report_blocks.read_blocks(self.blocks, test, on_their_ground, self._picker)
                 parts = list(map(sift, map(_only_of(arrays), itertools.chain(old, new))))
         return report_blocks.in_order_of_id(parts)
 

@@ -136,7 +136,7 @@ class Columns:
 
     def rows(self, rows: Ints) -> Table:
         """Return some rows."""
-        found: Table = self._planes[:, rows].T.copy().reshape(-1).view(self._dtype)
+        found: Table = self._planes.take(rows, axis=1).T.copy().reshape(-1).view(self._dtype)
         for name in self._layout.rising:
             found[name] = self.column(name)[rows]
         return found

@@ -64,8 +64,12 @@ def tally_of(entries: Table) -> int:
 class KeptTables:
     """The blocks that were last unpacked. Readers of one archive may share it, from any threads."""
 
-    def __init__(self, num_readers: int = 1) -> None:
-        self._tables: LRUCache[Hashable, Table] = LRUCache(num_readers * _KEPT_TABLE_BYTES, _cost)
+    def __init__(self, share: float = 1.0) -> None:
+        """It has this share of a usual reader's room."""
+        room = min(share, 1.0) * _KEPT_TABLE_BYTES
+        self._tables = LRUCache[Hashable, Table](
+            share * _KEPT_TABLE_BYTES, lambda each: min(_cost(each), room)
+        )
         self._lock = threading.Lock()
 
     def get(self, key: Hashable, make: Callable[[], Table]) -> Table:

@@ -14,7 +14,7 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.model.tables import recast
+from soundfix.model.tables import recast, widened
 from soundfix.store.schema.blocks import Columns, join, pack_table, seal, unpack_table, unseal
 from soundfix.store.segments.directory import (
     DAY_S,
@@ -50,13 +50,41 @@ _LATE_S = 3600.0  # A report is late if it was received so long after its time.
 _PERIOD_S = 1024.0  # The index of late reports tells their times apart to this.
 _LEAST_LATE_SHARE = 1 / 16  # Fewer late reports than this in a block are found well enough by their times.
 
+_PACKED_REPORT = np.dtype(REPORT.descr)
 _LATE_KEY = np.dtype([("key", "u8"), ("first", "i8"), ("stop", "i8")])
 
 
 def unpack_reports(block: bytes) -> Table:
     """Return a block's `REPORT` rows."""
-    rows = unpack_table(block)
-    return rows.view(REPORT) if rows.dtype.descr == REPORT.descr else recast(rows, REPORT)
+    return _as_reports(unpack_table(block))
+
+
+def _as_reports(rows: Table) -> Table:
+    return rows.view(REPORT) if rows.dtype == _PACKED_REPORT else recast(rows, REPORT)
+
+
+class Picker:
+    """Unpacks only some arrays' reports, and a reader keeps only those.
+
+    On a large site they are a tenth of the tiles that have any, and making rows is half of a tile's cost.
+    """
+
+    def __init__(self, is_wanted: Mask | None = None) -> None:
+        """`is_wanted` is by array, and its last entry is False and stands for all further ones."""
+        self._is_wanted = np.zeros(1, np.bool_) if is_wanted is None else is_wanted
+
+    def covering(self, arrays: Ints) -> "Picker":
+        """Return one that picks these arrays too. Readers ask again and again for parts of one ground."""
+        if self._is_wanted.take(arrays, mode="clip").all():
+            return self
+        is_wanted = widened(self._is_wanted, max(len(self._is_wanted), int(arrays.max()) + 2))
+        is_wanted[arrays] = True
+        return Picker(is_wanted)
+
+    def __call__(self, block: bytes) -> Table:
+        columns = Columns(block)
+        is_picked = self._is_wanted.take(columns.column("array"), mode="clip")
+        return _as_reports(columns.rows(np.flatnonzero(is_picked)))
 
 
 def lost_rows(ids: Ints, received_s: float | Floats) -> Table:
@@ -176,14 +204,17 @@ def _time_keys_in(tile: bytes) -> Table:
 
 
 def read_blocks(
-    reader: BlockReader, test: Test, narrow: Callable[[Segment, Mask], Mask] = lambda _, passed: passed
+    reader: BlockReader,
+    test: Test,
+    narrow: Callable[[Segment, Mask], Mask] = lambda _, passed: passed,
+    unpack: Callable[[bytes], Table] = unpack_reports,
 ) -> Iterator[Table]:
     """Yield the reports of each block that passes a test, and that `narrow` then leaves. Ids rise in each."""
     for segment in reader.segments(Series.REPORTS, test):
         directory = segment.directory
         if (passed := test(directory) & (directory.units["role"] <= Role.TILE)).any():
             for unit in directory.chosen(narrow(segment, passed)):
-                yield reader.table(segment, unit, unpack_reports)
+                yield reader.table(segment, unit, unpack)
 
 
 def in_order_of_id(parts: list[Table]) -> Table:

@@ -1,5 +1,6 @@
 """One district of a cut site. All that it starts from is stored, so any node can run it."""
 
+import contextlib
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -23,17 +24,16 @@ from soundfix.store.schema.district_epochs import VersionChain
 from soundfix.store.segments.reader import KeptTables
 
 _ENDED_PAUSE_S = 1.0  # The node closes the seat of a district that has ended sooner than this.
+_KEPT_SHARE = 1 / 16  # It reads each report once, and has next to no use for a block again.
 
 
 class DistrictHost(Rounds):
     """Its first answer, and its first under each new plan, is a version that needs no round."""
 
-    def __init__(
-        self, prepare: Prepare, roster: Roster, workers: Workers, kept: KeptTables | None = None
-    ) -> None:
-        """Other districts may share the `roster`, and the blocks that are `kept`, as all read the newest."""
+    def __init__(self, prepare: Prepare, roster: Roster, workers: Workers) -> None:
+        """Other districts may share the `roster`."""
         super().__init__(prepare, Archive(Path(prepare.archive)), workers)
-        self._archive.blocks.kept = kept or self._archive.blocks.kept
+        self._archive.blocks.kept = KeptTables(_KEPT_SHARE)
         self._roster, self._chain = roster, VersionChain()
         self._plan = 0
         """The number of the plan that it works by, or 0 until it has begun."""
@@ -82,7 +82,9 @@ class DistrictHost(Rounds):
         if (named >= len(self._roster.arrays)).any():
             read_roster(self._roster, self._archive)
         if last.plan < plan:
-            seed = seed_for(assignment, last, self._before(plan), len(self._roster.arrays))
+            # A reader keeps what it has unpacked, and at a site's first cut that is the whole map.
+            with contextlib.closing(Archive(Path(self._prepare.archive))) as archive:
+                seed = seed_for(assignment, last, _before(plan, archive), len(self._roster.arrays))
         if seed or not self._plan:
             start = self._with_places_forgotten((seed or last).in_site_numbers())
             self._begin(self._roster, assignment, seed or last, start, self._prepare.exclude)
@@ -106,16 +108,6 @@ class DistrictHost(Rounds):
                 work.absentees.pass_over(without_withdrawn(past, withdrawals)), are_past=True
             )
 
-    def _before(self, plan: int) -> Inheritance:
-        reader = self._archive.districts
-        epoch = reader.site_epoch(reader.last_epoch_before(plan))
-        return Inheritance(
-            epoch.plan,
-            reader.plan_of(epoch.number),
-            epoch.stitch,
-            lambda districts: reader.versions(epoch.number, districts),
-        )
-
     def _newest(self) -> Version:
         """Return the district's newest version, with what only a node's rounds record."""
         version, in_site = self._work.district.version, self._work.newest
@@ -127,3 +119,14 @@ class DistrictHost(Rounds):
 
     def _pack(self) -> tuple[bytes, bool]:
         return self._chain.pack(self._newest(), self._archive.shared_state().districts.last_block), False
+
+
+def _before(plan: int, archive: Archive) -> Inheritance:
+    reader = archive.districts
+    epoch = reader.site_epoch(reader.last_epoch_before(plan))
+    return Inheritance(
+        epoch.plan,
+        reader.plan_of(epoch.number),
+        epoch.stitch,
+        lambda districts: reader.versions(epoch.number, districts),
+    )

@@ -27,10 +27,8 @@ from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.report import REPORT, Roster
 from soundfix.store.schema.blocks import ArchiveDamaged
-from soundfix.store.segments.reader import KeptTables
 
 _Result = TypeVar("_Result")
-_SHARERS = 4  # So many readers' room holds the newest blocks until every district has had its round.
 _logger = logging.getLogger(__name__)
 
 
@@ -73,7 +71,7 @@ class Threads:
         self._send, self._sending, self._new_thread = send, threading.Lock(), new_thread
         self._threads: dict[int, tuple[Executor, _Stoppable]] = {}
         self.hosts: dict[int, DistrictHost] = {}
-        self._roster, self._kept = Roster(), KeptTables(_SHARERS)
+        self._roster = Roster()
 
     def take(self, message: Addressed) -> None:
         """Return at once."""
@@ -109,7 +107,7 @@ class Threads:
             case Seek():
                 return answer_search(request)
             case Prepare():
-                self.hosts[thread] = DistrictHost(request, self._roster, workers, self._kept)
+                self.hosts[thread] = DistrictHost(request, self._roster, workers)
             case Calibrate():
                 workers.gives_way = request.gives_way
                 return self.hosts[thread].run(request)
