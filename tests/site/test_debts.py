@@ -1,6 +1,7 @@
 """When the past is read again."""
 
 import numpy as np
+import pytest
 
 from soundfix.site.backfill.backfill_queue import Debtors
 from soundfix.site.backfill.ranges import (
@@ -153,3 +154,9 @@ def test_a_debt_that_is_dated_after_the_present_is_swept():
     (debtors := Debtors()).owe(np.array([3]), 10, 20, since_s=108.0)
     *waits, sweep = (debtors.begin_sweep(now_s, np.ones(4, bool)) for now_s in range(100, 106))
     assert waits == [None] * 5 and sweep[list(RANGE.names)].tolist() == [(3, 10, 20)]
+
+
+@pytest.mark.parametrize(("num_arrays", "longest_s"), [(800, 120), (12_000, 40), (30_000, 30)])
+def test_a_large_part_s_windows_are_short_enough_to_hold_in_memory(num_arrays, longest_s):
+    times_s = np.arange(0.0, 300.0, 1 / 400)
+    assert round(max(np.ptp(times_s[rows]) for rows in cut_windows(times_s, num_arrays))) == longest_s

@@ -7,6 +7,8 @@ import numpy as np
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 
+_ROOM_FACTOR = 16
+
 
 def extended(dtype: np.dtype[np.void], *fields: Any) -> np.dtype[np.void]:
     """Return the dtype with more fields."""
@@ -64,6 +66,14 @@ def find_rows(ids: Ints, wanted: Ints) -> Ints:
     return np.where(np.append(ids, -1)[rows] == wanted, rows, NO_ROW)
 
 
+def are_among(ids: Ints, others: Ints) -> Mask:
+    """Return `np.isin` for ids that mostly rise. One ground's are sparse, which makes NumPy's own slow."""
+    if not len(others):
+        return np.zeros(len(ids), np.bool_)
+    rising = np.sort(others, kind="stable")
+    return np.asarray(rising.take(rising.searchsorted(ids), mode="clip") == ids)
+
+
 def equal_pairs(keys: Ints, others: Ints) -> tuple[Ints, Ints]:
     """Return the rows of every pair of a key and an equal one among the others, in the order of the keys."""
     order = np.argsort(others, kind="stable")
@@ -113,7 +123,8 @@ class Recent:
         if self._count + len(rows) > len(self._store):
             rows = rows[-capacity:]
             kept = self.rows[max(0, self._count + len(rows) - capacity) :]
-            size = min(2 * (len(kept) + len(rows)), capacity + capacity // 4)
+            # Room takes no memory until it is written, and each move to a larger store writes new pages.
+            size = min(_ROOM_FACTOR * (len(kept) + len(rows)), capacity + capacity // 4)
             if not 2 * len(self._store) // 3 <= size <= len(self._store):
                 self._store = np.zeros(size, self._store.dtype)
             put_rows(self._store, slice(len(kept)), kept)

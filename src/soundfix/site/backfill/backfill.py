@@ -326,7 +326,7 @@ class Backfill:
     def _sweep_group(self, debtors: Debtors, sweep: Table, group: Gathered) -> Steps[None]:
         ids, arrays, site_time_s = group.ids, group.arrays, group.site_time_s
         runs, num_saved = list[_Found](), 0
-        for rows in cut_windows(site_time_s):
+        for rows in cut_windows(site_time_s, len(self._jobs.epoch.clocked)):
             if rows.start - num_saved >= _LEAST_SAVED:
                 yield from self._copies.merge(waiting=True)
                 num_saved, is_left = rows.start, np.arange(len(ids)) >= rows.start

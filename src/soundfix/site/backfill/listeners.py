@@ -24,9 +24,10 @@ def silent_listeners(history: History, calibration: Calibration, heard: Table, s
 
     `heard` has all the reports of the window.
     """
+    if not any(frame.by_receipts for frame in calibration.frames):
+        return np.zeros(0, np.int64)
     sounded = np.unique(heard["array"][heard["kind"] != HEARTBEAT_KIND])
-    busy = len(sounded) > _BUSY_SHARE * len(calibration.arrays)
-    if busy or not any(frame.by_receipts for frame in calibration.frames):
+    if len(sounded) > _BUSY_SHARE * len(calibration.arrays):
         return np.zeros(0, np.int64)
     lately = history.reports_around(since_s - _LATELY_S, since_s)
     # One that delivered only later was cut off, and what it heard may still be on its way.

@@ -15,7 +15,7 @@ from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s
 from soundfix.model.numbering import Numbering, arrays_known
-from soundfix.model.tables import rows_of
+from soundfix.model.tables import are_among, rows_of
 from soundfix.site.backfill.listeners import silent_listeners
 from soundfix.site.backfill.mixtures import is_elsewhere, without_mixtures
 from soundfix.site.backfill.past_calibration import as_of, postdated
@@ -61,7 +61,7 @@ class Past:
         reports, calibration = heard_around(self._near, window, epoch, self.arrays), epoch.calibration
         clocks, time_s = epoch.clock_index.read(reports)
         kept = (window.since_s <= time_s) & (time_s <= window.until_s)
-        kept |= np.isin(reports["id"], window.missed_ids)
+        kept |= are_among(reports["id"], window.missed_ids)
         kept &= (clocks != NO_ROW) & ~shunned.take(reports["array"], mode="clip")
         if self.arrays is not None:
             kept &= np.isin(reports["array"], self.arrays, kind="table")
@@ -101,7 +101,7 @@ class Past:
 
     def of_sounds(self, sounds: list[Proposal]) -> Mask:
         """Return the reports that some sounds hold."""
-        return np.isin(self.ids, ids_of(sounds))
+        return are_among(self.ids, np.array(ids_of(sounds), np.int64))
 
     def near_arrays(self, arrays: Ints) -> Mask:
         """Return the reports of the arrays that could hear a sound with any of these."""
@@ -129,7 +129,7 @@ class Past:
         """
         if not wanted.any() or not (sounds := self.sounds_with(chosen, chosen)):
             return []
-        vague_ids = set(self.ids[chosen & (self._sigmas_s > _VAGUE_S)].tolist())
+        vague_ids = set(self.ids[chosen][self._sigmas_s(np.flatnonzero(chosen)) > _VAGUE_S].tolist())
         wanted_ids, touched = set(self.ids[wanted].tolist()), self.holders[chosen & self.held]
         rows = np.flatnonzero(np.isin(self.holders, touched))
         holders, arrays = (
@@ -158,9 +158,9 @@ class Past:
         )
         return [sound for sound in sounds.proposals() if not wanted_ids.isdisjoint(sound.report_ids)]
 
-    @cached_property
-    def _sigmas_s(self) -> Floats:
-        return clock_sigma_s(self.epoch.calibration.clocks.take(self.clocks), self.reports["array_time_s"])
+    def _sigmas_s(self, rows: Ints) -> Floats:
+        clocks = self.epoch.calibration.clocks.take(self.clocks[rows])
+        return clock_sigma_s(clocks, self.reports["array_time_s"][rows])
 
     def _breaks_up_event(self, sound: Proposal, holders: dict[int, int]) -> bool:
         taken = Counter(holders[each] for each in sound.report_ids if each in holders)
@@ -188,7 +188,7 @@ class Past:
         rows = index.read(self.reports[own])[0]
         own, rows = own[rows != NO_ROW], rows[rows != NO_ROW]
         then_s = clock_sigma_s(index.clocks[rows], self.reports["array_time_s"][own])
-        return bool(then_s.sum() > _VAGUER_FACTOR * self._sigmas_s[own].sum())
+        return bool(then_s.sum() > _VAGUER_FACTOR * self._sigmas_s(own).sum())
 
 
 def ids_of(proposals: list[Proposal]) -> list[int]:
@@ -206,15 +206,26 @@ def pairs(ones: Floats, others: Floats, box: Box) -> tuple[Ints, Ints]:
 def near(points: Floats, centres: Floats, box: Box) -> Mask:
     """Return which points (n, 3) lie in the box round any centre."""
     found, rows = np.zeros(len(points), np.bool_), _in_cells_round(points := points / box, centres / box)
-    found[rows] = np.isfinite(_tree(centres / box).query(points[rows], p=np.inf, distance_upper_bound=1.0)[0])
+    # Among a backlog's reports, nearly every point is near to whichever centre stands for its cell.
+    centres, stand_ins = centres / box, np.zeros(_NUM_CELLS, np.int32)
+    stand_ins[_cells_of(centres)] = np.arange(len(centres))
+    found[rows] = (np.abs(points[rows] - centres[stand_ins[_cells_of(points[rows])]]) < 1.0).all(axis=1)
+    rows = rows[~found[rows]]
+    centres = centres[_in_cells_round(centres, points[rows])]
+    found[rows] = np.isfinite(_tree(centres).query(points[rows], p=np.inf, distance_upper_bound=1.0)[0])
     return found
+
+
+def _cells_of(points: Floats) -> Ints:
+    return np.asarray(np.floor(points).astype(np.int64) @ _CELL_STRIDES % _NUM_CELLS)
 
 
 def _in_cells_round(points: Floats, centres: Floats) -> Ints:
     """Return the rows of the points that are within 1 of a centre on each axis, and of some others."""
-    own, marks = np.floor(centres).astype(np.int64) @ _CELL_STRIDES, np.zeros(_NUM_CELLS, np.bool_)
-    marks[(np.unique(own)[:, None] + _NEIGHBOURING_CELLS) % _NUM_CELLS] = True
-    return np.flatnonzero(marks[np.floor(points).astype(np.int64) @ _CELL_STRIDES % _NUM_CELLS])
+    marks = np.zeros(_NUM_CELLS, np.bool_)
+    marks[_cells_of(centres)] = True
+    marks[(np.flatnonzero(marks)[:, None] + _NEIGHBOURING_CELLS) % _NUM_CELLS] = True
+    return np.flatnonzero(marks[_cells_of(points)])
 
 
 def _tree(points: Floats) -> KDTree:

@@ -18,6 +18,7 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import Ellipse
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import are_among
 from soundfix.site.backfill.noisy_looks import are_in_noise, sounds_in_noise, with_lead_in
 from soundfix.site.backfill.past import FEWEST_REPORTS, WHOLE_BOX, Past, ids_of
 from soundfix.site.backfill.screening import FEW_SHARE, screen
@@ -52,7 +53,7 @@ def look_again(
     if _is_lone(history := opener(), window, calibration):
         return Looked([], True)
     past = Past(history, calibration, window, shunned, workers)
-    missed = np.isin(past.ids, window.missed_ids)
+    missed = are_among(past.ids, window.missed_ids)
     are_few = missed.sum() < FEW_SHARE * len(missed)
     chosen, wanted = screen(past, missed) if are_few else (past.round_about(missed), missed)
     sounds = past.sounds_among(chosen, wanted)

@@ -9,7 +9,7 @@ from scipy.spatial import KDTree
 from soundfix.feed.history import History
 from soundfix.locate.locator import Locator
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.tables import joined
+from soundfix.model.tables import are_among, joined
 from soundfix.site.backfill.past_calibration import shown_at
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.refit import read_reports
@@ -26,6 +26,8 @@ WINDOW_S = 30.0
 # Where owed reports come this thickly, and at this share of their highest rate, most of what is read is owed.
 # The margins are then associated twice for nothing, so a window is longer.
 _THICK_HZ, _THICK_SHARE, _THICK_WINDOW_S = 300, 0.25, 120.0
+# A look holds all its ground's reports and events, in 0.5 kB for each second of each array at peak.
+_MOST_ARRAY_SECONDS = 480_000
 _FRINGE_S = 3  # A thick stretch thins out over this long at each end.
 _REACH_HALF_RANGES = 4.0  # from an array to the others that hear its sound, and to those of any rival sound
 # Late reports are filed by their array's clock, which history is searched this far round.
@@ -44,15 +46,16 @@ class Window(NamedTuple):
     """Those of the missed reports, if they are known."""
 
 
-def cut_windows(site_time_s: Floats) -> Iterator[slice]:
-    """Yield the rows of each window, given the rising times of some owed reports."""
+def cut_windows(site_time_s: Floats, num_arrays: int = 0) -> Iterator[slice]:
+    """Yield the rows of each window, given the rising times of the owed reports among so many arrays."""
+    thick_window_s = min(max(_MOST_ARRAY_SECONDS / max(num_arrays, 1), WINDOW_S), _THICK_WINDOW_S)
     seconds, rows, counts = np.unique(np.floor(site_time_s), return_inverse=True, return_counts=True)
     thick_s = seconds[counts >= max(_THICK_HZ, _THICK_SHARE * counts.max(initial=0))]
     first, stop = thick_s.searchsorted([seconds - _FRINGE_S, seconds + _FRINGE_S + 1])
     is_thick, start = (first < stop)[rows], 0
     for end in [*(np.flatnonzero(np.diff(is_thick)) + 1).tolist(), len(is_thick)]:
         while start < end:
-            until_s = site_time_s[start] + (_THICK_WINDOW_S if is_thick[start] else WINDOW_S)
+            until_s = site_time_s[start] + (thick_window_s if is_thick[start] else WINDOW_S)
             yield (window := slice(start, min(int(site_time_s.searchsorted(until_s)), end)))
             start = window.stop
 
@@ -80,8 +83,8 @@ def heard_around(history: History, window: Window, epoch: Epoch, arrays: Ints | 
     if len(spans_s := _shown_by_absent(reports, window, epoch, arrays)):
         stop_id = int(window.known_ids.max()) + 1
         late = history.reports_showing(spans_s, history.first_id_since(window.since_s, stop_id), stop_id)
-        reports = joined(reports, late.compress(~np.isin(late["id"], reports["id"])))
-    if len(unfiled := np.sort(window.known_ids[~np.isin(window.known_ids, reports["id"])])):
+        reports = joined(reports, late.compress(~are_among(late["id"], reports["id"])))
+    if len(unfiled := np.sort(window.known_ids[~are_among(window.known_ids, reports["id"])])):
         reports = joined(reports, read_reports(unfiled.tolist(), history))
     return reports
 
