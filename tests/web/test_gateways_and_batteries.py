@@ -9,7 +9,6 @@ import time
 import pytest
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.districts.shortlist import Shortlist
 from soundfix.formats.recordings import read_recording
 from soundfix.model.calibration import Calibration, State
 from soundfix.site.epochs.state_times import with_state_times
@@ -114,13 +113,12 @@ def test_the_things_stack_gives_both_with_an_uplink(node, battery, shown):
     assert hints_of(node, EUI) == ["mast", shown, None]
 
 
-def test_a_replay_and_a_calibrator_have_the_gateways_in_their_own_numbers():
+def test_a_replay_has_the_gateways_of_the_arrays_that_have_reported():
     named = [("once", "g0"), ("a1", "g1"), ("a1", "g2"), ("later", "g3")]
     lines = [heartbeat(seq, name, gateway=gateway, received=seq) for seq, (name, gateway) in enumerate(named)]
     cursor = Cursor(read_recording(line.encode() for line in lines))
-    listed = Shortlist(cursor.roster, Calibration())
-    listed.take(cursor.receive_until(2.5))
-    assert (cursor.roster.gateways, listed.roster.gateways) == ({0: "g0", 1: "g1"}, {0: "g1"})
+    cursor.receive_until(2.5)
+    assert cursor.roster.gateways == {0: "g0", 1: "g1"}
 
 
 def test_the_command_and_the_exports_give_all_three(node):

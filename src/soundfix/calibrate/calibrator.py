@@ -114,6 +114,8 @@ class Calibrator:
         self._working_map, self._coarse, self._unpadded = working_map, CoarseTimes(), UnpaddedTimes()
         self._ages, self._boot_habits = Ages(working_map), BootHabits(working_map.arrays["boot"])
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
+        self._tied_arrays, self._num_named = np.zeros(0, np.int64), 0
+        """The numbers of those names, and how many names the roster had when they were looked up."""
         self._tracker = Tracker(working_map, intake, evidence, workers)
         self._refiner = Refiner(
             working_map, evidence, workers, options.humidity_percent, options.shares_cores
@@ -140,10 +142,11 @@ class Calibrator:
 
         Those of an array that it has never been given may be older than the last that it has taken.
         """
-        index = self._roster.arrays.index
-        tied = np.array([index[name] for name in self._tied if name in index], np.int64)
+        if len(index := self._roster.arrays.index) != self._num_named:
+            self._tied_arrays = np.array([index[name] for name in self._tied if name in index], np.int64)
+            self._num_named = len(index)
         reports, num_past = (
-            self._aliases.sift(reports, tied),
+            self._aliases.sift(reports, self._tied_arrays),
             int(np.sum(reports["id"] <= self._intake.last_id)),
         )
         news = self._ages.deducted(reports[num_past:])
@@ -157,7 +160,7 @@ class Calibrator:
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
         self._publisher.set_ties(ties)
-        self._tied = {tie.array for tie in ties}
+        self._tied, self._num_named = {tie.array for tie in ties}, -1
         self._due_s = -math.inf
 
     def set_known(self, known: Known) -> None:

@@ -53,9 +53,6 @@ class Shortlist:
             self.add(unlisted[is_tied | (self._deliveries[unlisted] >= LEAST_DELIVERIES)])
         for kind in self._site.kinds.names[len(self.roster.kinds) : reports["kind"].max(initial=0) + 1]:
             self.roster.kinds.add(kind)
-        for array, number in zip(heard.tolist(), self._numbering.of(heard).tolist(), strict=True):
-            if number != UNNUMBERED and array in self._site.gateways:
-                self.roster.gateways[number] = self._site.gateways[array]
         return self._numbering.reports(reports.compress(self._numbering.of(reports["array"]) != UNNUMBERED))
 
     def for_site(self, calibration: Calibration) -> Calibration:

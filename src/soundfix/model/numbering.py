@@ -11,6 +11,7 @@ import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import ARRAY, NO_ROW, Calibration, Reason
+from soundfix.model.tables import joined
 
 UNNUMBERED = 2**30
 """Stands for an array that is left out. It lies beyond every table."""
@@ -43,7 +44,7 @@ class Numbering:
         """Return `REPORT` rows in these numbers. An array that is left out has one beyond them."""
         if self._is_roster:
             return reports
-        reports = reports.copy()
+        reports = joined(reports)
         reports["array"] = self.of(reports["array"])
         return reports
 

@@ -33,7 +33,7 @@ from soundfix.model.calibration import (
 )
 from soundfix.model.noise import Noise
 from soundfix.model.report import Roster
-from soundfix.model.tables import find_rows, recast, renumbering
+from soundfix.model.tables import find_rows, put_rows, recast, renumbering, rows_of
 from soundfix.model.tie import Tie
 
 _ROUTINE_GAP_S = 30.0
@@ -235,7 +235,7 @@ class Publisher:
     def _states_changed(self, arrays: Table, timed: Mask) -> bool:
         """Falling silent changes nothing that locating needs, so it waits."""
         last = self._last.arrays
-        clocks, published = self._working_map.clocks[timed], self._clocks
+        clocks, published = self._working_map.clocks.compress(timed), self._clocks
         if not np.array_equal(clocks["id"], published["id"]) or _cover_differs(published, clocks).any():
             return True
         changed = (arrays["clock"][: len(last)] != last["clock"]) | (
@@ -271,8 +271,8 @@ def _refreshed(old: Table, new: Table, differ: Callable[[Table, Table], Mask]) -
     """Return `new`, with the old bytes for each row that has not changed enough, and how many have."""
     rows = find_rows(old["id"], new["id"])
     known = np.flatnonzero(rows != NO_ROW)
-    same = known[~differ(old[rows[known]], new[known])]
-    new[same] = old[rows[same]]
+    same = known[~differ(rows_of(old, rows[known]), rows_of(new, known))]
+    put_rows(new, same, rows_of(old, rows[same]))
     return new, len(new) - len(same)
 
 
@@ -323,7 +323,7 @@ def _any_regained(old: Table, new: Table) -> bool:
     One shot in a quiet forest sets only a few, and it cannot be located until they are published.
     """
     rows = find_rows(old["id"], new["id"])
-    old, new = old[rows[rows != NO_ROW]], new[rows != NO_ROW]
+    old, new = rows_of(old, rows[rows != NO_ROW]), new.compress(rows != NO_ROW)
     old_s, new_s = (clock_sigma_s(each, new["reference_array_time_s"]) for each in (old, new))
     return bool((old_s > np.maximum(_VAGUE_S, 2 * new_s)).any())
 

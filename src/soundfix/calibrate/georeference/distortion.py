@@ -5,11 +5,13 @@ places. Paths over ridges are long, and push the two sides apart. The map bends 
 """
 
 import math
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.state.neighbours import rings_of
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.ground import measure_ground, over_ridges
 from soundfix.model.measurement import Sensing
@@ -43,6 +45,8 @@ _MIDDLE_SHARE = 0.5  # of the mean variance; the rest grows toward the rim
 _SHARES = np.geomspace(0.002, 2.0, 61)
 _QUANTILE = 0.9
 _LEAST_PATCHES = 32  # Few of a small site's ties then share a patch, unless it has very many.
+# A settled map keeps its places from version to version, while what its arrays sense may change.
+_KEPT_GROUNDS = 16
 
 
 class Distortion(NamedTuple):
@@ -65,13 +69,12 @@ class Distortion(NamedTuple):
 def possible_distortion(placements: Table) -> Distortion:
     arm_m = placements["position_m"] - placements["position_m"].mean(axis=0)
     xy_m, flat = arm_m[:, :2], placements["sensing"] != Sensing.FULL
-    nearest = KDTree(xy_m).query(xy_m, range(1, min(_NUM_NEIGHBOURS, len(flat)) + 1))[1]
-    blindness = flat[nearest].mean(axis=1) ** _BLIND_POWER
+    blindness = flat[rings_of(xy_m, _NUM_NEIGHBOURS)].mean(axis=1) ** _BLIND_POWER
     blind = float(blindness.mean())
     arm_m2 = np.vecdot(xy_m, xy_m) + 1.0
     growth = np.sqrt(arm_m2.mean()) * (_MIDDLE_SHARE + (1 - _MIDDLE_SHARE) * arm_m2 / arm_m2.mean())
     growth /= _USUAL_RADIUS_M
-    ridged_m2 = max(_mean_detour_m2(arm_m, nearest[:, 1:]) - _USUAL_DETOUR_M**2, 0.0)
+    ridged_m2 = max(_mean_detour_m2(arm_m.tobytes()) - _USUAL_DETOUR_M**2, 0.0)
     blindness, detour_m2 = growth * blindness, growth * _LEFT_DETOURS**2 * ridged_m2
 
     gradient = np.linalg.lstsq(xy_m, arm_m[:, 2], _NARROWEST)[0]
@@ -97,8 +100,21 @@ def possible_distortion(placements: Table) -> Distortion:
     )
 
 
-def _mean_detour_m2(positions_m: Floats, neighbours: Ints) -> float:
+def slope_of(placements: Table) -> float:
+    """Return the slope of the ground, as in `measure_ground`."""
+    return _slope(placements["position_m"].tobytes())
+
+
+@lru_cache(_KEPT_GROUNDS)
+def _slope(positions: bytes) -> float:
+    return measure_ground(np.frombuffer(positions).reshape(-1, 3))[0]
+
+
+@lru_cache(_KEPT_GROUNDS)
+def _mean_detour_m2(positions: bytes) -> float:
     """Return the mean square of what the ground adds to the paths from arrays to their neighbours."""
+    positions_m = np.frombuffer(positions).reshape(-1, 3)
+    neighbours = rings_of(positions_m[:, :2], _NUM_NEIGHBOURS)[:, 1:]
     if not neighbours.size:
         return 0.0
     paths = np.random.default_rng(0).permutation(neighbours.size)[:_MOST_PATHS]

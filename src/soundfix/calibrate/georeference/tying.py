@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.georeference.carrying import carried_m2, is_carried, taken_s
-from soundfix.calibrate.georeference.distortion import Distortion, patches_of, possible_distortion
+from soundfix.calibrate.georeference.distortion import Distortion, patches_of, possible_distortion, slope_of
 from soundfix.calibrate.georeference.eras import find_eras, share_out
 from soundfix.calibrate.georeference.georeference import CHECKED_TIES, origin_for, sigmas_m
 from soundfix.calibrate.georeference.pairing import UNCONFIRMED, pair_ties
@@ -25,9 +25,8 @@ from soundfix.calibrate.state.sim3 import Sim3, tying_of
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import FRAME_LETTER, NO_ROW, PROVISIONAL_SIGMA_M, Frame
-from soundfix.model.ground import measure_ground
 from soundfix.model.report import Roster
-from soundfix.model.tables import find_rows, renumbering
+from soundfix.model.tables import find_rows, joined, put_rows, renumbering
 from soundfix.model.tie import MIRRORED, SWAPPED, Tie, judged
 
 SAME_AXES_M = 50.0  # if new ties move any array further than this on the level, the frame is another one
@@ -120,7 +119,7 @@ class Tying:
         arrays = [self._roster.arrays.index.get(tie.array, NO_ROW) for tie in self._ties]
         pairs, held = pair_ties(self._ties, arrays, working_map, self._scale_sigmas())
         verdicts = dict(held)
-        owns = {frame: placements[frame_of == frame] for frame in np.unique(frame_of).tolist()}
+        owns = {frame: placements.compress(frame_of == frame) for frame in np.unique(frame_of).tolist()}
         self._shapes = {frame: self._shape(frame, own) for frame, own in owns.items()}
         distortions = {frame: shape.distortion for frame, shape in self._shapes.items()}
         found = {frame: self._eras(frame, owns[frame], distortions[frame], pairs, now_s) for frame in owns}
@@ -132,12 +131,11 @@ class Tying:
                 eras, followed, stayed_m2 = self._eras(frame, own, distortion, pairs[:0], now_s)
             stated = replace(eras[-1].stated, z_unsure=distortion.z_unsure)
             frames.append(self._name(frame, own, eras[-1].motion, stated))
-            moved = np.array([_moved(own, axes, self._shapes[frame]) for axes in eras])[
-                followed, np.arange(len(own))
-            ]
+            moved = joined(*(_moved(own, axes, self._shapes[frame]) for axes in eras))
+            moved = moved.take(followed * len(own) + np.arange(len(own)))
             moved["era_shift_m"] = moved["position_m"] - eras[-1].motion.apply(own["position_m"])
             moved["shared_covariance_m2"] += stayed_m2
-            placements[frame_of == frame] = moved
+            put_rows(placements, np.flatnonzero(frame_of == frame), moved)
             regions[regions["frame"] == frame] = eras[-1].motion.air(regions[regions["frame"] == frame])
             for axes in eras:
                 verdicts |= {
@@ -153,7 +151,7 @@ class Tying:
         known = b"".join(own[name].tobytes() for name in _SHAPING_FIELDS)
         if frame in self._shapes and self._shapes[frame].known == known:
             return self._shapes[frame]
-        slope = measure_ground(own["position_m"])[0]
+        slope = slope_of(own)
         return _Shape(known, possible_distortion(own), patches_of(own), partial(unfolded_m2, own, slope), {})
 
     def _scale_sigmas(self) -> Floats:
@@ -199,7 +197,7 @@ class Tying:
             fitters[chosen], some = earlier.get(chosen) or TieFitter(self._left_handed), rows[list(chosen)]
             return fitters[chosen].fit(
                 [ties[index] for index in chosen],
-                own[some],
+                own.take(some),
                 distortion.variance_m2[some],
                 patches[some],
                 num_patches=len(np.unique(patches)),
@@ -226,7 +224,7 @@ class Tying:
             axes[-1] = axes[-1]._replace(stated=replace(axes[-1].stated, unconfirmed=True))
         # The solve knows of one era only, and would bend the map to reconcile two.
         if fit := fitted(*(newest := groups[-1])).fit:
-            self._note_agreed([ties[k] for k in newest], own[rows[newest]], [k for k, _ in fit.rejected])
+            self._note_agreed([ties[k] for k in newest], own.take(rows[newest]), [k for k, _ in fit.rejected])
         if not eras:
             return axes, np.zeros(len(own), np.int64), np.zeros((len(own), 2, 2))
         return axes, *share_out(eras, ties, own, working_map.gaps.table)

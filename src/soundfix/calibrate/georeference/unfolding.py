@@ -10,6 +10,7 @@ from scipy import sparse
 from scipy.sparse.linalg import splu
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.state.neighbours import rings_of
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.ground import RIDGED_SLOPE
 
@@ -34,7 +35,7 @@ def unfolded_m2(placements: Table, slope: float, shift_share: float = 1.0) -> Fl
     `slope` is the ground's, as in `measure_ground`. `shift_share` multiplies the crest shifts' variance.
     """
     places_m, shift_m = placements["position_m"], placements["crest_shift_m"].astype(np.float64)
-    alike = KDTree(places_m).query(places_m, range(1, min(_NUM_ALIKE, len(places_m)) + 1))[1]
+    alike = rings_of(places_m, _NUM_ALIKE)
     worst = alike[np.arange(len(alike)), np.vecdot(shift_m, shift_m)[alike].argmax(axis=1)]
     shift_m = np.sqrt(shift_share) * shift_m[worst]
     shift_m2 = np.vecdot(shift_m, shift_m)

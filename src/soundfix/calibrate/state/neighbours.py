@@ -25,7 +25,7 @@ def _tree(points: bytes, dimensions: int) -> KDTree:
     return KDTree(np.frombuffer(points).reshape(-1, dimensions))
 
 
-@lru_cache(_KEPT // 2)
+@lru_cache(_KEPT)
 def _rings(points: bytes, dimensions: int, count: int) -> Ints:
     tree = _tree(points, dimensions)
     rings: Ints = tree.query(tree.data, range(1, count + 1))[1]

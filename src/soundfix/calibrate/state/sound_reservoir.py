@@ -218,7 +218,7 @@ class SoundReservoir:
         """Keep these reports, but no sound that is left with too few to check each other."""
         supported = np.bincount(self.reports["sound"][reports], minlength=len(self.sounds)) >= MIN_SUPPORT
         self.sounds = self.sounds[supported]
-        self.reports = self.reports[reports & supported[self.reports["sound"]]]
+        self.reports = self.reports.compress(reports & supported[self.reports["sound"]])
         self.reports["sound"] = renumbering(supported)[self.reports["sound"]]
 
 

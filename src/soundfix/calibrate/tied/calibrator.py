@@ -31,7 +31,7 @@ from soundfix.calibrate.tied.legacy import Legacy, frames_of, main_frame
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.calibrate.tied.traffic import Traffic
 from soundfix.calibrate.workers import Workers
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, Refusal, last_numbers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
@@ -85,6 +85,9 @@ class SiteCalibrator:
         self._test_sounds: Sequence[KnownSound] = ()
         self._ties: Sequence[Tie] = ()
         self._stays: Sequence[Stay] = ()
+        self._moves: Sequence[Stay] = ()
+        """Those of the stays that are not their arrays' first."""
+        self._newest_ties: dict[str, Tie] = {}
         self._places, self._legacy = Places((), roster), Legacy(previous, -math.inf, has_past=False)
         self._known = set[int]()
         """The arrays that the two steps have placed or judged, since they took over."""
@@ -115,6 +118,8 @@ class SiteCalibrator:
         self._calibrator.set_ties(ties)
         self._ties, self._stays, self._due_s = ties, read_survey(ties)[0], -math.inf
         self._places = Places(self._stays, self._roster)
+        self._moves = [stay for stay in self._stays if stay.from_s > -math.inf]
+        self._newest_ties = {stay.tie.array: stay.tie for stay in self._stays}
         if self._estimator:
             self._estimator.set_ties(ties)
 
@@ -132,8 +137,7 @@ class SiteCalibrator:
         """Do whatever work is due at this time on the service's clock."""
         pause_s = _TRUE_PAUSE_S if self._options.true_clocks else _PAUSE_S
         done, effort = Round(None, 0.0, pause_s), Effort()
-        index = self._roster.arrays.index
-        tied = list(self._traffic.heard.intersection(index.get(stay.tie.array) for stay in self._stays))
+        tied = list(self._traffic.heard.intersection(self._places.arrays.tolist()))
         self._traffic.set_tied(tied)
         self._follow_spells(now_s)
         attending = self._estimator is not None or self._options.true_clocks
@@ -229,7 +233,8 @@ class SiteCalibrator:
         if len(tied) < fewest or not (options.has_receipts or options.true_clocks):
             return False
         faulty = np.flatnonzero(np.isin(self._found.arrays["reason"], MAP_FAULTS))
-        self._known.update(_tied(self._found)["array"].tolist(), faulty.tolist(), self._refuted())
+        placed = self._found.placements["array"][_are_tied(self._found)]
+        self._known.update(placed.tolist(), faulty.tolist(), self._refuted())
         if self._traffic.is_busy(now_s) and not options.true_clocks and self._is_awaited(tied, now_s):
             return False
         return not self._covers(list(self._known), now_s, tied)
@@ -276,9 +281,11 @@ class SiteCalibrator:
 
     def _moved_unheard(self, now_s: float) -> set[int]:
         """Return the arrays that the survey has moved, where no sound or later place bears that out."""
+        if not self._moves:
+            return set()
         index, heard_s, ties = self._roster.arrays.index, self._calibrator.heard_s, self._found.ties
         used = set(ties[ties["rejection"] == NO_ROW][["lat", "lon"]].tolist())
-        stays = (stay for stay in self._stays if (stay.tie.lat, stay.tie.lon) not in used)
+        stays = (stay for stay in self._moves if (stay.tie.lat, stay.tie.lon) not in used)
         moves = ((index.get(stay.tie.array, len(heard_s)), stay.from_s) for stay in stays)
         return {
             array for array, moved_s in moves if array < len(heard_s) and heard_s[array] < moved_s <= now_s
@@ -286,14 +293,13 @@ class SiteCalibrator:
 
     def _refuted(self, or_left: bool = True) -> set[int]:
         """Return the arrays whose newest ties the two steps have set aside, `or_left` since those."""
-        found, index = self._found, self._roster.arrays.index
-        newest = {index.get(stay.tie.array): stay.tie for stay in self._stays}
+        found, names = self._found, self._roster.arrays.names
         left_s = dict(found.gaps[["array", "from_s"]].tolist() if or_left else ())
         rejected = set(found.ties[found.ties["rejection"] != NO_ROW][["array", "lat", "lon"]].tolist())
         return {
             array
-            for array, tie in newest.items()
-            if array is not None
+            for array in {*left_s, *(array for array, _, _ in rejected)}
+            if (tie := self._newest_ties.get(names[array]))
             if (array, tie.lat, tie.lon) in rejected or (tie.time or 0) < left_s.get(array, -math.inf)
         }
 
@@ -305,7 +311,7 @@ class SiteCalibrator:
         found, options, traffic = self._published, self._options, self._traffic
         if options.true_clocks or not options.has_receipts:
             return False
-        is_awaited = traffic.is_in_lull(now_s) and bool(self._moved_unheard(now_s))
+        is_awaited = bool(self._moves) and traffic.is_in_lull(now_s) and bool(self._moved_unheard(now_s))
         if not is_awaited and now_s - self._busy_s < _SPELL_GAP_S:
             return False
         num_tied = np.sum(found.ties["rejection"] == NO_ROW)
@@ -334,14 +340,14 @@ class SiteCalibrator:
             self._calibrator.start_again(self._traffic.next_id)
 
 
-def _tied(calibration: Calibration) -> Table:
-    """Return the placements that are on the Earth."""
+def _are_tied(calibration: Calibration) -> Mask:
+    """Return which placements are on the Earth."""
     tied = np.array([frame.origin_lat_lon is not None for frame in calibration.frames], bool)
-    return np.asarray(calibration.placements.compress(tied[frames_of(calibration)]))
+    return np.asarray(tied[frames_of(calibration)])
 
 
 def _timed(calibration: Calibration) -> Ints:
     """Return the arrays that have a clock, and a present place on the Earth."""
-    tied = _tied(calibration)
-    arrays = tied["array"][tied["until_s"] == np.inf]
+    placements = calibration.placements
+    arrays = placements["array"][_are_tied(calibration) & (placements["until_s"] == np.inf)]
     return np.asarray(arrays[calibration.arrays["clock"][arrays] != NO_ROW])

@@ -21,7 +21,7 @@ from soundfix.calibrate.tied.legacy import frames_of, main_frame
 from soundfix.calibrate.tied.plan import is_from_ties, survey_frame
 from soundfix.locate.batch import associate
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import MIRROR, NO_ROW, Calibration, last_numbers
 from soundfix.model.report import Roster
 from soundfix.model.sightings import KEPT_SOUND, SIGHTING
@@ -39,6 +39,15 @@ class Places:
     def __init__(self, stays: Sequence[Stay], roster: Roster) -> None:
         self._stays, self._roster = stays, roster
         self._tied = np.zeros(0, PLACED)
+        self._arrays, self._num_named = np.zeros(0, np.int64), -1
+
+    @property
+    def arrays(self) -> Ints:
+        """By stay: its array, or NO_ROW if the roster does not have that yet."""
+        if len(index := self._roster.arrays.index) != self._num_named:
+            self._arrays = np.array([index.get(stay.tie.array, NO_ROW) for stay in self._stays], np.int64)
+            self._num_named = len(index)
+        return self._arrays
 
     def at(self, now_s: float, published: Calibration) -> Known:
         """Return what a published map from ties knows, or else what the ties say."""
@@ -62,10 +71,9 @@ class Places:
             self._tied = recast(lay_out(self._stays, origin_of(ties, None))[0], PLACED)
             self._tied["tie_lat_lon"] = [(tie.lat, tie.lon) for tie in ties]
             self._tied["tie_sigma_m"] = sigmas_m(ties)
-        tied, index = self._tied, self._roster.arrays.index
-        tied["array"] = [index.get(stay.tie.array, NO_ROW) for stay in self._stays]
-        tied = tied[(tied["array"] != NO_ROW) & (tied["from_s"] <= now_s) & (now_s < tied["until_s"])]
-        return np.asarray(tied[np.argsort(tied["array"])])
+        (tied := self._tied)["array"] = self.arrays
+        rows = np.flatnonzero((self.arrays != NO_ROW) & (tied["from_s"] <= now_s) & (now_s < tied["until_s"]))
+        return tied.take(rows[np.argsort(tied["array"][rows])])
 
 
 def handed_back(

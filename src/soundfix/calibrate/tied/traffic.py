@@ -67,6 +67,8 @@ class Traffic:
         A name that was garbled on the air reports only once. So does an array at first, and those with ties
         show for what share of the arrays that is still so.
         """
+        if len(self._heard_again) == len(self.heard):
+            return len(self.heard)
         again = len(self._tied & self._heard_again)
         if again < max(FEWEST_ARRAYS, len(self._tied) / 2):
             return len(self.heard)
@@ -79,17 +81,18 @@ class Traffic:
     def observe(self, reports: Table) -> None:
         if not len(reports):
             return
-        arrays, counts = np.unique(reports["array"], return_counts=True)
-        self._heard_again.update(self.heard.intersection(arrays.tolist()), arrays[counts > 1].tolist())
-        self.heard.update(arrays.tolist())
+        counts = np.bincount(reports["array"])
+        if not self._heard_again.issuperset(arrays := np.flatnonzero(counts).tolist()):
+            self._heard_again.update(self.heard.intersection(arrays), np.flatnonzero(counts > 1).tolist())
+            self.heard.update(arrays)
         self._recent.append(reports, capacity := min(_REPORTS_PER_ARRAY * len(self.heard), _MOST_REPORTS))
-        self._beats.append(reports[reports["kind"] == HEARTBEAT_KIND], capacity)
+        self._beats.append(reports.compress(reports["kind"] == HEARTBEAT_KIND), capacity)
         self.next_id = int(reports["id"][-1]) + 1
         self.first_s = min(self.first_s, float(reports["received_s"][0]))
         sounded_s = reports["received_s"][reports["kind"] != HEARTBEAT_KIND]
         self._num_beats += len(reports) - len(sounded_s)
         if len(sounded_s):
-            self._sounded_s = widened(self._sounded_s, max(self.heard) + 1)
+            self._sounded_s = widened(self._sounded_s, max(len(self._sounded_s), len(counts)))
             self._sounded_s[reports["array"][reports["kind"] != HEARTBEAT_KIND]] = sounded_s
             minutes, counts = np.unique(sounded_s // _TALLY_S, return_counts=True)
             for minute, count in zip(minutes.astype(int).tolist(), counts.tolist(), strict=True):

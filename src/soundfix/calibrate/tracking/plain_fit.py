@@ -10,16 +10,16 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.jit import inlined
 from soundfix.model.measurement import (
+    Path,
+    Reading,
     aim,
     angle_by_sound,
-    read_direction,
-    student_weight,
     time_by_sound,
     trace,
     travel_s,
 )
 from soundfix.model.noise import RANGE_KNOTS
-from soundfix.model.vectors import between, top_of, vector
+from soundfix.model.vectors import between, level_length, top_of, vector
 
 NEIGHBOURS = 40  # A sound is sought among so many arrays round the first that heard it.
 DOF = 4.0  # the tails of onset errors and of directions
@@ -47,6 +47,7 @@ HEARD = np.dtype(
     [
         ("time_s", "f8"),
         ("doa", "f8", 3),  # in the frame
+        ("across", "f8", 3),  # as in `Reading`
         ("bearing", "f8", 2),  # a unit vector, or zeros
         ("sigma_rad", "f8", 2),  # of azimuth and elevation, at the usual range
         ("row", "i8"),
@@ -125,22 +126,30 @@ def begin_sound(
 
 
 @inlined
-def measure(source: Record, listener: Record, report: Record, laws: Laws) -> tuple[float, _Row, _Row, _Row]:
-    """Return a report's range from a sound, and its rows of time, azimuth and elevation."""
+def path_to(source: Record, listener: Record, laws: Laws) -> tuple[Path, float]:
+    """Return an array's way to a sound, and its share of the way along the laws that go by range."""
     path = trace(between(listener["position_m"], source["state"]), source["speed_mps"], source["wind_mps"])
     reach_m = laws.half_range_m[source["kind"]] * listener["range_scale"] * RANGE_KNOTS[-1]
-    share, own = path.range_m / reach_m, listener["variance"]
-    flight_s, by_place = travel_s(path), time_by_sound(path)
+    return path, path.range_m / reach_m
+
+
+@inlined
+def time_row(source: Record, listener: Record, time_s: float, path: Path, share: float, laws: Laws) -> _Row:
+    """Return the row of a report with this site time."""
+    flight_s, by_place, own = travel_s(path), time_by_sound(path), listener["variance"]
     variance = (laws.onset_sigma_s[source["kind"]] * law_at(laws.onset_by_range, share)) ** 2 + own[0]
     variance += (laws.path_sigma_s_per_m * path.range_m) ** 2 + source["air_variance"] * flight_s**2
     variance += own[3] * by_place[2] ** 2
-    time = _Row(
-        report["time_s"] - source["state"][3] - flight_s - law_at(laws.lag_s, share),
-        variance,
-        (*by_place, 1.0),
+    return _Row(
+        time_s - source["state"][3] - flight_s - law_at(laws.lag_s, share), variance, (*by_place, 1.0)
     )
-    top = top_of(listener["frame_from_array"])
-    seen = aim(path, read_direction(vector(report["doa"]), top, listener["sensing"]))
+
+
+@inlined
+def angle_rows(listener: Record, report: Record, path: Path, share: float, laws: Laws) -> tuple[_Row, _Row]:
+    """Return a report's rows of azimuth and elevation."""
+    top, own = top_of(listener["frame_from_array"]), listener["variance"]
+    seen = aim(path, Reading(vector(report["doa"]), vector(report["across"]), top, listener["sensing"]))
     factor = law_at(laws.direction_by_range, share)
     azimuth = _Row(
         -seen.azimuth.error_rad,
@@ -152,28 +161,47 @@ def measure(source: Record, listener: Record, report: Record, laws: Laws) -> tup
         ((factor * report["sigma_rad"][1]) ** 2 + own[2]) / seen.elevation_worth,
         (*angle_by_sound(path, seen.elevation, _NEAREST_M), 0.0),
     )
-    return path.range_m, time, azimuth, elevation
+    return azimuth, elevation
+
+
+@inlined
+def measure(source: Record, listener: Record, report: Record, laws: Laws) -> tuple[float, _Row, _Row, _Row]:
+    """Return a report's range from a sound, and its rows of time, azimuth and elevation."""
+    path, share = path_to(source, listener, laws)
+    azimuth, elevation = angle_rows(listener, report, path, share, laws)
+    return path.range_m, time_row(source, listener, report["time_s"], path, share, laws), azimuth, elevation
 
 
 @inlined
 def _weight(row: _Row, leniency: float) -> float:
-    return student_weight(row.residual**2 / row.variance / leniency, 1.0, DOF) / row.variance
+    """It is `student_weight` over the variance, with one division for four."""
+    return (DOF + 1) * leniency / (DOF * leniency * row.variance + row.residual**2)
 
 
 @inlined
 def spread(source: Record, row: _Row) -> float:
     """Return the variance that the sound's own error gives to a row's prediction."""
-    total = 0.0
-    for a in range(4):
-        for b in range(4):
-            total += row.slopes[a] * source["covariance"][a, b] * row.slopes[b]
-    return total
+    (x, y, z, t), c = row.slopes, source["covariance"]
+    # Few of these sums wait for one another, as all would in a loop.
+    level = x * (x * c[0, 0] + 2 * (y * c[0, 1] + z * c[0, 2])) + y * (y * c[1, 1] + 2 * z * c[1, 2])
+    timed = t * (t * c[3, 3] + 2 * (x * c[0, 3] + y * c[1, 3] + z * c[2, 3]))
+    return float(level + (z * z * c[2, 2] + timed))
 
 
 @inlined
 def density(row: _Row) -> float:
     share = 1 / (1 + row.residual**2 / row.variance / DOF)
     return 0.375 * share * share * math.sqrt(share / row.variance)
+
+
+@inlined
+def _add_row(matrix: Floats, gradient: Floats, row: _Row, leniency: float) -> None:
+    weight, (x, y, z, t) = _weight(row, leniency), row.slopes
+    add_multiple(gradient, weight * row.residual, row.slopes)
+    add_multiple(matrix[0], weight * x, row.slopes)
+    add_multiple(matrix[1], weight * y, row.slopes)
+    add_multiple(matrix[2], weight * z, row.slopes)
+    add_multiple(matrix[3], weight * t, row.slopes)
 
 
 @kernel
@@ -189,16 +217,14 @@ def fit_sound(source: Record, listeners: Table, heard: Table, laws: Laws, lenien
     gradient[2] = (source["ground_m"] - source["state"][2]) / source["ground_variance"]
     for member in source["members"][: source["count"]]:
         _, time, azimuth, elevation = measure(source, listeners[heard[member]["array"]], heard[member], laws)
-        for row in (time, azimuth, elevation):
-            weight = _weight(row, leniency)
-            add_multiple(gradient, weight * row.residual, row.slopes)
-            for a in range(4):
-                add_multiple(matrix[a], weight * row.slopes[a], row.slopes)
+        _add_row(matrix, gradient, time, leniency)
+        _add_row(matrix, gradient, azimuth, leniency)
+        _add_row(matrix, gradient, elevation, leniency)
     invert(matrix, 4)
     for a in range(4):
         for b in range(4):
             source["state"][a] += matrix[a, b] * gradient[b]
-    return math.hypot(source["state"][0] - x_m, source["state"][1] - y_m)
+    return level_length(source["state"][0] - x_m, source["state"][1] - y_m)
 
 
 @kernel

@@ -10,19 +10,22 @@ from soundfix.calibrate.tracking.plain_fit import (
     NEIGHBOURS,
     SOURCE,
     Laws,
+    angle_rows,
     begin_sound,
     density,
     fit_sound,
     law_at,
     measure,
+    path_to,
     spread,
     take_reports,
+    time_row,
 )
 from soundfix.locate.batch import SOUND
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW
-from soundfix.model.jit import compiled, inlined
+from soundfix.model.jit import compiled_whole, inlined
 from soundfix.model.measurement import (
     likeliest_direction,
     read_direction,
@@ -56,7 +59,7 @@ MOMENT_S = 4.0  # An array was reporting if it sent anything so near to a sound.
 _SAME_WAY_RAD = 0.15
 
 
-@compiled
+@compiled_whole
 def find_sounds(
     reports: Table,
     rows: Ints,
@@ -115,9 +118,11 @@ def _file(
         if report["reliability"] > 0:
             doa = turned(listener["frame_from_array"], vector(report["doa"]))
             top = top_of(listener["frame_from_array"])
-            x, y, _ = likeliest_direction(read_direction(doa, top, listener["sensing"]))
+            reading = read_direction(doa, top, listener["sensing"])
+            x, y, _ = likeliest_direction(reading)
             level = math.sqrt(x * x + y * y + 1e-12)
             own["doa"][0], own["doa"][1], own["doa"][2] = doa
+            own["across"][0], own["across"][1], own["across"][2] = reading.across
             own["bearing"][0], own["bearing"][1] = x / level, y / level
             share = report["reliability"] / RELIABILITY_KNOTS[-1]
             own["sigma_rad"][0] = listener["direction_scale"] * law_at(laws.azimuth_sigma_rad, share)
@@ -179,7 +184,7 @@ def _grow(
     for turn in range(_MOST_GATHERINGS):
         size, least = (NEIGHBOURS, _LEAST_SUPPORT) if turn else (_FIRST_RING, _LEAST_FIRST)
         count = source["count"]
-        if not _gather(source, ring[:size], listeners, heard, laws, first_s) or source["count"] < least:
+        if not _gather(source, ring[:size], least, listeners, heard, laws, first_s):
             return False
         for member in source["members"][: source["count"]]:
             votes[heard[member]["kind"]] += 1
@@ -195,30 +200,54 @@ def _grow(
 
 
 @kernel
-def _gather(source: Record, ring: Ints, listeners: Table, heard: Table, laws: Laws, first_s: float) -> bool:
-    """Give a sound each array's report that fits it best. Return False if another sound has many of them."""
+def _gather(
+    source: Record, ring: Ints, fewest: int, listeners: Table, heard: Table, laws: Laws, first_s: float
+) -> bool:
+    """Give a sound each array's report that fits it best.
+
+    Return False as soon as it cannot get so many, or another sound has many of them.
+    """
     source["count"] = num_taken = 0
-    for array in ring:
-        if array == NO_ROW:
+    for place in range(len(ring)):
+        if ring[place] == NO_ROW or source["count"] + len(ring) - place < fewest:
             break
-        listener, best, least = listeners[array], NO_ROW, 1 + _GATE_SIGMAS**2 / DOF
-        offset_m = between(listener["position_m"], source["state"])
-        due_s = source["state"][3] + math.sqrt(dot(offset_m, offset_m)) / source["speed_mps"]
-        for row in range(_first_after(listener, heard, first_s), listener["stop"]):
-            if heard[row]["time_s"] > due_s + _WIDEST_GATE_S:
-                break
-            if heard[row]["time_s"] > due_s - _WIDEST_GATE_S:
-                _, time, azimuth, _ = measure(source, listener, heard[row], laws)
-                misfit = 1 + time.residual**2 / (time.variance + spread(source, time)) / DOF
-                misfit *= 1 + azimuth.residual**2 / (azimuth.variance + spread(source, azimuth)) / DOF
-                if misfit < least:
-                    best, least = row, misfit
+        best = _best_report(source, listeners[ring[place]], heard, laws, first_s)
         if best != NO_ROW and heard[best]["taken"]:
             num_taken += 1
+            if num_taken > _MOST_TAKEN:
+                return False
         elif best != NO_ROW:
             source["members"][source["count"]] = best
             source["count"] += 1
-    return bool(num_taken <= _MOST_TAKEN)
+    return bool(source["count"] >= fewest)
+
+
+@inlined
+def _best_report(source: Record, listener: Record, heard: Table, laws: Laws, first_s: float) -> int:
+    """Return the row of an array's report that fits a sound best, or NO_ROW if none is within the gate."""
+    best, least = NO_ROW, 1 + _GATE_SIGMAS**2 / DOF
+    offset_m = between(listener["position_m"], source["state"])
+    due_s = source["state"][3] + math.sqrt(dot(offset_m, offset_m)) / source["speed_mps"]
+    for row in range(_first_after(listener, heard, first_s), listener["stop"]):
+        if heard[row]["time_s"] > due_s + _WIDEST_GATE_S:
+            break
+        if heard[row]["time_s"] > due_s - _WIDEST_GATE_S:
+            misfit = _misfit(source, listener, heard[row], laws, least)
+            if misfit < least:
+                best, least = row, misfit
+    return best
+
+
+@inlined
+def _misfit(source: Record, listener: Record, report: Record, laws: Laws, enough: float) -> float:
+    """Return a report's misfit, or that of its time alone if that is `enough` to rule it out."""
+    path, share = path_to(source, listener, laws)
+    time = time_row(source, listener, report["time_s"], path, share, laws)
+    misfit = 1 + time.residual**2 / (DOF * (time.variance + spread(source, time)))
+    if misfit >= enough:
+        return misfit
+    azimuth, _ = angle_rows(listener, report, path, share, laws)
+    return misfit * (1 + azimuth.residual**2 / (DOF * (azimuth.variance + spread(source, azimuth))))
 
 
 @kernel

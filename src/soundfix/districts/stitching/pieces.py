@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from soundfix.calibrate.georeference.distortion import possible_distortion
+from soundfix.calibrate.georeference.distortion import possible_distortion, slope_of
 from soundfix.calibrate.georeference.georeference import project
 from soundfix.calibrate.georeference.pairing import AMBIGUOUS, SHIFT_S, UNCONFIRMED
 from soundfix.calibrate.georeference.unfolding import unfolded_m2
@@ -18,7 +18,6 @@ from soundfix.calibrate.state.sim3 import tying_of
 from soundfix.districts.assignment import Assignment, in_drawn_order
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, Calibration, Frame
-from soundfix.model.ground import measure_ground
 from soundfix.model.tables import ranks, recast
 from soundfix.model.tie import Tie
 
@@ -131,11 +130,11 @@ def condense(
     is_own, paired = assignment.owns(arrays[placements["array"]]), _pair(calibration, ties)
     for index in np.unique(frames[is_own]).tolist():
         rows, frame = np.flatnonzero(frames == index), calibration.frames[index]
-        mapped, own = placements[rows], is_own[rows]
+        mapped, own = placements.take(rows), is_own[rows]
         mapped["position_m"] -= mapped["era_shift_m"]
         distortion = possible_distortion(mapped)
         errors["possible_m2"][rows], errors["untied_m2"][rows] = distortion.variance_m2, distortion.untied_m2
-        errors["unfolded_m2"][rows] = unfolded_m2(mapped, measure_ground(mapped["position_m"])[0])
+        errors["unfolded_m2"][rows] = unfolded_m2(mapped, slope_of(mapped))
         samples, present = _sampled(mapped, errors[rows], frame, arrays), mapped["until_s"] == np.inf
         standing = own & present if (own & present).any() else own
         tied = [

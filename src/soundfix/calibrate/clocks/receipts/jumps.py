@@ -102,7 +102,7 @@ class Jumps:
 
     def have_lasted(self, arrays: Ints, span_s: float) -> Mask:
         """Return whether these arrays' runs have gone on this long, and are no stretch of a backlog."""
-        rows = self.rows[arrays]
+        rows = self.rows.take(arrays)
         lasting = rows["last_received_s"] - rows["first_received_s"] > span_s
         return np.asarray(
             lasting & ((rows["num_runs"] <= _FIRST_RUNS) | (rows["score"] >= _FIRM_SLIGHT_SCORE))
@@ -131,7 +131,7 @@ class Jumps:
 
     def accept(self, arrays: Ints) -> None:
         """End these arrays' runs, whose leads are the usual ones from now on."""
-        rows = self.rows[arrays]
+        rows = self.rows.take(arrays)
         rows["usual_lead_s"], rows["usual_received_s"] = rows["lead_s"], rows["last_received_s"]
         rows["usual_variance"], rows["score"] = self._working_map.radio.sigma_s**2 / rows["count"], 0
         rows["usual_since_s"], rows["reversed"] = rows["first_received_s"], False

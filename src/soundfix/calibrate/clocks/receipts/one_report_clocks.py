@@ -19,5 +19,5 @@ def cover_one_report(clocks: Table) -> Mask:
 def read_by_runs(reports: Table, clocks: Table) -> tuple[Ints, Floats]:
     """Return what `ClockIndex.read` would if there were no one-report clocks."""
     runs = np.flatnonzero(~cover_one_report(clocks))
-    rows, time_s = ClockIndex(recast(clocks, CLOCK)[runs]).read(reports)
+    rows, time_s = ClockIndex(recast(clocks, CLOCK).take(runs)).read(reports)
     return np.append(runs, NO_ROW)[rows], time_s

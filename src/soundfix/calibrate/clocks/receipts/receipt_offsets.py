@@ -153,7 +153,7 @@ class ApparentOffsets:
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too, once the working map has noted their boots."""
         self._know_arrays()
-        _follow(reports.copy(), self._working_map.arrays["boot"].copy(), self._rows, self.tolerance_s)
+        _follow(joined(reports), self._working_map.arrays["boot"].copy(), self._rows, self.tolerance_s)
 
     def follow_steps(self, arrays: Ints, first_ids: Ints) -> None:
         """Say that these arrays' clocks have stepped, so that a lead which ended before is none of theirs."""

@@ -230,8 +230,8 @@ class StepFinder:
 
     def _earliness_s(self, arrays: Ints) -> tuple[Floats, Floats]:
         """Return how much sooner than usual each run comes by its present clock, and that clock's error."""
-        working_map, rows = self._working_map, self._intake.jumps.rows[arrays]
-        clocks = working_map.clocks[working_map.arrays["clock"][arrays]]
+        working_map, rows = self._working_map, self._intake.jumps.rows.take(arrays)
+        clocks = working_map.clocks.take(working_map.arrays["clock"][arrays])
         shown_s = array_time_s(clocks, rows["last_received_s"])
         drifted_s = SHARED_DRIFT_SIGMA * (shown_s - clocks["reference_array_time_s"])
         sigma_s = np.hypot(clock_sigma_s(clocks, shown_s), drifted_s)

@@ -118,11 +118,11 @@ class MapView:
         return ClockIndex(recast(self.clocks, CLOCK)).read(reports)
 
     def frame_of_placements(self) -> Ints:
-        return np.asarray(self.regions["frame"][self.placements["region"]], np.int64)
+        return self.regions["frame"].astype(np.int64).take(self.placements["region"])
 
     def frame_of_arrays(self) -> Ints:
         """Return the frame of each array's present placement, or NO_ROW."""
-        return np.asarray(np.append(self.frame_of_placements(), NO_ROW)[self.arrays["placement"]])
+        return np.append(self.frame_of_placements(), NO_ROW).take(self.arrays["placement"])
 
     def members(self, frame: int) -> Ints:
         """Return the rows of a frame's present placements."""
