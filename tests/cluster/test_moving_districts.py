@@ -130,3 +130,9 @@ def test_a_plan_that_leaves_a_district_as_it_was_costs_it_no_new_pieces(site, mo
     after = site.store.archive.districts.version(1)
     assert after.plan == before.plan + 1
     assert [each.num_own for each in after.pieces] == [each.num_own for each in before.pieces] == [NUM_ARRAYS]
+
+
+def test_a_district_holds_the_ties_of_only_the_arrays_that_it_reads(site):
+    tie_and_cut(site, 15)
+    site.placements_at(60)
+    assert len(site._host._work.district._site_ties) == 15

@@ -20,7 +20,7 @@ import functools
 import hashlib
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -157,6 +157,14 @@ class Register(Generic[Row]):
             else:
                 rows.append(piece)
         return rows
+
+    def each_row(self, settings: Settings, pieces: Iterable[Row | str]) -> Iterator[Row]:
+        """Yield the same rows, and keep none. That is for a reader of few among a large site's."""
+        for piece in pieces:
+            if isinstance(piece, str):
+                yield from _decode_block.__wrapped__(settings[self.block_prefix + piece].value, self.row)
+            else:
+                yield piece
 
     def difference(self, settings: Settings, old: KeptSet[Row] | None, new: KeptSet[Row]) -> Difference[Row]:
         """Return what one set changed of another. The blocks that they share are not read."""

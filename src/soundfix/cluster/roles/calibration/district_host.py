@@ -18,8 +18,10 @@ from soundfix.districts.version import Version
 from soundfix.model.arrays import Ints
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import joined
+from soundfix.model.tie import Tie
 from soundfix.site.feed.withdrawals import without_withdrawn
 from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.fix_sets import TIES
 from soundfix.store.schema.district_epochs import VersionChain
 from soundfix.store.segments.reader import KeptTables
 
@@ -37,6 +39,8 @@ class DistrictHost(Rounds):
         self._roster, self._chain = roster, VersionChain()
         self._plan = 0
         """The number of the plan that it works by, or 0 until it has begun."""
+        self._tied = np.zeros(0, np.int64)
+        """The arrays whose ties it reads. Each process would otherwise hold the whole site's."""
 
     def close(self) -> None:
         """Release the archive."""
@@ -88,12 +92,21 @@ class DistrictHost(Rounds):
         if seed or not self._plan:
             start = self._with_places_forgotten((seed or last).in_site_numbers())
             self._begin(self._roster, assignment, seed or last, start, self._prepare.exclude)
-        unheard = np.setdiff1d(assignment.read(len(self._roster.arrays)), self._known_arrays())
+        unheard = np.setdiff1d(read := assignment.read(len(self._roster.arrays)), self._known_arrays())
+        if not np.isin(read, self._tied).all():
+            self._tied, self._work.ties = read, request.ties
+            self._work.district.set_ties(self._read_ties(request.ties))
         self._read_fixes(request)
         self._work.district.follow(assignment)
         # It now has their ties, without which one report would not get them a place.
         self._recall(unheard, request)
         self._plan, self._unsent = plan, True
+
+    def _read_ties(self, value: bytes | None) -> list[Tie]:
+        self._tied = np.union1d(self._tied, self._work.district.read_arrays)
+        names = {self._roster.arrays.names[array] for array in self._tied.tolist()}
+        ties = TIES.each_row(self._archive.settings(), TIES.pieces(value))
+        return [tie for tie in ties if tie.array in names]
 
     def _recall(self, arrays: Ints, request: Calibrate) -> None:
         """Give the calibrator the recent reports of some arrays that it has never been given."""

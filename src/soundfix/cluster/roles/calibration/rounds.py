@@ -22,6 +22,7 @@ from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration, Refusal
 from soundfix.model.numbering import Numbering, arrays_named
 from soundfix.model.report import Roster
+from soundfix.model.tie import Tie
 from soundfix.site.epochs.state_times import with_state_times
 from soundfix.site.feed.withdrawals import before_awaited, without_withdrawn
 from soundfix.store.archive.reader import Archive, extend_roster
@@ -126,10 +127,14 @@ class Rounds:
         work = self._work
         if request.ties != work.ties:
             work.ties = request.ties
-            work.district.set_ties(fixes_named(self._archive, TIES, request.ties))
+            work.district.set_ties(self._read_ties(request.ties))
         if request.test_sounds != work.test_sounds:
             work.test_sounds = request.test_sounds
             work.district.set_test_sounds(fixes_named(self._archive, KNOWN_SOUNDS, request.test_sounds))
+
+    def _read_ties(self, value: bytes | None) -> list[Tie]:
+        """Return at least those of a setting's ties that its district needs."""
+        return fixes_named(self._archive, TIES, value)
 
     def _run_round(self, request: Calibrate) -> float:
         """Return how long to wait before the next."""
