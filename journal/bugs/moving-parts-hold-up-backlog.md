@@ -6,4 +6,4 @@
 - **Fix:** the checkpoint keeps each suspect's cursor, and whether it is gross. A release of arrays leaves the reading where it is. Only the gross arrays' own debts, and sounds with a suspect report, wait for it. Lines of one time share their past clocks.
 - **Test:** the two tests of suspects in `tests/site/test_catching_up.py`.
 - **A second cause:** a run with that fix had no gross suspects, and still left the outage unlocated. Each new owner swept the cold start's ranges first, and owed again what old epochs had spoiled. [Both are mended](../debts-as-ranges.md), and the same file tests them.
-- **Still open:** in that run, on a machine with other work, each part's backfill got under a tenth of a processor. Beside busy cores, all of a machine's backfills and districts are kept to one. The original case has not been seen to pass. `tests/cluster/test_idle_processors.py` shows that limit.
+- **A third cause:** in that run, on a machine with other work, each part's backfill got under a tenth of a processor. Beside busy cores, all of a machine's backfills and districts were kept to one. They are now [lent those that stand idle](../lending-idle-processors.md), which `tests/cluster/test_idle_processors.py` tests. The original case has not been run again.
