@@ -18,7 +18,7 @@ from soundfix.cluster.roles.spare_cpus import keep_to_spare_cpus
 _CORE_NICENESS = 4  # A node then gets two and a half times a core's share of a processor.
 _ASIDE_NICENESS = 10
 DISTRICT_NICENESS = 12  # A district then gets a sixteenth of a processor that another program fills.
-_LEAST_CORES = 0.05  # A district needs about this much to follow its clocks.
+_LEAST_CORES = 0.025  # A settled district needs about this much at peak.
 _LOOKS = 6  # A process is judged by so many looks, so far apart.
 _LOOK_S = 0.5
 _RAISED_S = 30.0  # A starved process leaves the idle policy for this long.
