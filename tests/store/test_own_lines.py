@@ -121,7 +121,7 @@ def test_the_answers_are_the_archive_s_as_the_core_begins_reads_back_and_changes
 
 
 def test_they_are_once_it_has_forgotten_its_oldest_lines(site, monkeypatch):
-    monkeypatch.setattr(own_lines, "KEPT_S", 15.0)
+    monkeypatch.setattr(own_lines, "AT_HAND_S", 15.0)
     monkeypatch.setattr(own_lines, "_PIECE_LINES", 20)
     monkeypatch.setattr(own_lines, "_MOST_UNINDEXED", 2)
     site.begin_core([1, 2, 3])
@@ -177,3 +177,23 @@ def test_a_busy_part_finds_the_saws_of_two_minutes_without_loading_its_other_eve
         view.saws = {line.location.cursor for line in found if line.location.kind == "chainsaw"}
     assert views[0].saws == views[1].saws and len(views[0].saws) > 100
     assert len(views[0].events) < 0.7 * len(views[1].events)
+
+
+@pytest.mark.parametrize("ago_s", [20, 300], ids=["at hand", "older"])
+def test_a_late_sound_s_saws_are_read_in_small_steps_before_it_is_judged(site, ago_s):
+    site.run(150)
+    time_s, site.now_s = site.now_s - 5, site.now_s + ago_s
+    site.run(1)
+    site.begin_core([1, 2, 3])
+    history = MemoryHistory([])
+    history.head, history.read_back = lambda: site.store.state.head(), site.lines.read_back
+    history.events_between, history.news = site.lines.events_between, site.inbox.news
+    history.lasting_between = lambda *arguments: site.lines.events_between(*arguments, lasting=True)
+    (view := Published(history)).step_s = 5.0
+    with counting_blocks() as unpack:
+        for _ in view.prepare_lasting(time_s):
+            assert unpack.call_count <= 40
+            unpack.reset_mock()
+        unpack.reset_mock()
+        assert len(view.lasting_between(time_s - 120, time_s)) > 300
+    assert not unpack.called

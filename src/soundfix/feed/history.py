@@ -19,6 +19,8 @@ LAST_CURSOR = 2**62
 """It is beyond any line's."""
 SCAN_REPORTS = 10_000
 """This is about a megabyte."""
+AT_HAND_S = 240.0
+"""`read_back` reaches so far. A straggler is located in half of it, and its incident may be as old again."""
 CLOCK_SLACK_S = 5.0
 """A line is stamped by the leader's clock and a report by its node's, and they agree far better than this."""
 

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from msgspec.structs import force_setattr
 
-from soundfix.feed.history import CLOCK_SLACK_S, Batch, Following, History, Revision, Verdict
+from soundfix.feed.history import AT_HAND_S, CLOCK_SLACK_S, Batch, Following, History, Revision, Verdict
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
 from soundfix.site.feed.first_lines import FirstLines
@@ -151,6 +151,18 @@ class Published:
                 if not ((old := self.events.get(line.location.event)) and _supersedes(old, line)):
                     found[line.location.event] = line
         return sorted(filter(_is_lasting, found.values()), key=_number_of_bucket)
+
+    def prepare_lasting(self, time_s: float) -> Iterator[None]:
+        """Read what `lasting_between` will need for a sound of the past, pausing now and then."""
+        since_s, reach_s = time_s - _LONGEST_REACH_S, _REACH_BUCKETS * _BUCKET_S
+        if self.step_s >= _LONGEST_REACH_S:
+            return
+        while since_s > self._newest_s - AT_HAND_S:
+            if self._history.read_back(since_s):
+                return
+            yield
+        for count in range(math.ceil(_LONGEST_REACH_S / reach_s / 2)):
+            yield from self.prepare(since_s + (2 * count + 1) * reach_s)
 
     def read_back(self, now_s: float) -> bool:
         """Return whether all that a new sound may lead to is cheap to read. If not, read a little."""

@@ -184,6 +184,9 @@ class Unplaced:
             if burst:
                 reports = self._feed_writer.labels.reports(burst.report_ids)
                 reports = joined(reports, self._twins.beside(reports))
+                for _ in self._published.prepare_lasting(burst.heard_s):
+                    self._is_reading = True
+                    yield True
                 yield from (True for _ in self._find_held(epoch, reports, burst.heard_s))
                 self._feed_writer.transactor.transact(partial(self._judge_late, burst, places, epoch))
             yield True

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.feed.history import AT_HAND_S
 from soundfix.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.site.feed.places import SAW
@@ -20,8 +21,6 @@ from soundfix.store.schema.blocks import Columns, join
 from soundfix.store.segments.directory import END, Column, Directory, Role, Series
 from soundfix.store.segments.lines import ids_in, index_rows, kind_code, read_lines
 
-KEPT_S = 240.0
-"""The backfill comes to a straggler within half of this, and its incident reaches back as far again."""
 ROW = np.dtype(
     [
         ("cursor", "i8"),
@@ -177,7 +176,7 @@ class OwnLines:
             return
         has_room = pieces and len(pieces[-1].rows) < _PIECE_LINES
         pieces.append(pieces.pop().followed_by(_Piece.of(lines)) if has_room else _Piece.of(lines))
-        while (last := pieces[0].lines.heads[-1])["published_s"] < lines.heads["published_s"][-1] - KEPT_S:
+        while (last := pieces[0].lines.heads[-1])["published_s"] < lines.heads["published_s"][-1] - AT_HAND_S:
             self.first = int(last["cursor"]) + 1
             self._since_s = max(self._since_s, math.nextafter(last["published_s"], math.inf))
             pieces.popleft()
