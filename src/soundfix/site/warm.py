@@ -9,16 +9,18 @@ from soundfix.feed.packed import packing, rendering
 from soundfix.feed.packed.lines import warm_up_reading
 from soundfix.locate import batch, stream
 from soundfix.locate.locator import Locator
-from soundfix.locate.proposal import Proposal, Sort
+from soundfix.locate.proposal import Fix, Proposal, Sort
 from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT, Names, Roster
 from soundfix.site.dating import time_bounds
+from soundfix.site.dating.link_lags import apply_proof_in_all
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed import grouping
 from soundfix.site.feed.drafting import Drafts, Wanted
+from soundfix.site.feed.kinds import with_site_kind
 from soundfix.site.health.deafness import warm_up_deafness
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.parts.ground import WHOLE, Ground
@@ -67,6 +69,10 @@ def warm_up() -> None:
     labels = Labels(Roster(), MemoryHistory(reports))
     labels.extend(Ground(replace(WHOLE, owns_from=UNNUMBERED)).select(reports))
     labels.reports([])
+    joint = Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, Fix(0.0, 0.0, 0.0, (1.0, 0.0, 1.0)), is_joint=True)
+    labels.extend(reports)
+    with_site_kind(joint, None, Epoch(0, calibration), labels)
+    apply_proof_in_all(spans.rows, (0.0, 0.0), 0.0)
     reachability = Reachability()
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))
