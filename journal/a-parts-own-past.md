@@ -39,7 +39,7 @@ A site of one part reads as before, and its tapes give the same digests. So did 
 
 ## What it gained
 
-RESULTS
+The figures follow below.
 
 ## Wrong guesses
 

@@ -19,7 +19,7 @@ A traced run of 130,000 arrays on twelve machines had 61, 97.7, 96.0 and 99.85% 
 Two changes came from reading. A holder that got half a processor never gave way, as the rule asked for under 40%. It now does if its machine's timers are plainly later than its standby's.
 And after a loss no work is moved for evenness for 20 s, since the measured times are then those of catching up.
 
-RESULTS
+The figures follow below.
 
 ## Not built
 
