@@ -20,10 +20,15 @@ class Nodes:
 
     def __init__(self, count):
         self.now_s, self.lags = 0.0, {f"n{number}": Lag() for number in range(count)}
+        self.behind_s = {}
+        """By node: how late it applies the log."""
+        self.delaying = set()
+        """Those that have ever told wide streams to leave."""
         self._heard, self._sent = {}, {name: (0.0, 0.0, self._beat(name)) for name in self.lags}
 
     def _beat(self, name):
-        said = {field: getattr(self.lags[name], field) for field in ("round_trip_s", "lags", "pause_s")}
+        fields = "round_trip_s", "lags", "pause_s", "sheds_gateways"
+        said = {field: getattr(self.lags[name], field) for field in fields}
         return Beat(name, 0, 0, [], {}, 0, **said)
 
     def run(self, duration_s, round_trip_s):
@@ -33,16 +38,23 @@ class Nodes:
             name = min(self._sent, key=lambda name: self._sent[name][0])
             self.now_s, took_s, self._heard[name] = self._sent[name]
             self.lags[name].note_round_trip(took_s)
-            others = [beat for beat in self._heard.values() if beat.node != name]
-            self.lags[name].compare(name, others, True, self.now_s)
+            for each, lag in self.lags.items():
+                if each == name or lag.hear(name, took_s + self.behind_s.get(each, 0.0), self.now_s):
+                    others = [beat for beat in self._heard.values() if beat.node != each]
+                    lag.compare(each, others, True, self.now_s)
+                self.delaying |= {each} if lag.delays_lines(self.now_s) else set()
             gap_s, next_s = max((0.25 if name < "n2" else 0.1) - took_s, 0), round_trip_s(name)
             self._sent[name] = self.now_s + gap_s + next_s, next_s, self._beat(name)
+            self.lags[name].note_beat_sent(self.now_s + gap_s)
             if lagging != (lagging := self.lagging()):
                 changes.append((self.now_s - began_s, lagging))
         return changes
 
     def lagging(self):
         return [name for name, lag in self.lags.items() if lag.lags]
+
+    def shedding(self):
+        return [name for name, lag in self.lags.items() if lag.sheds_gateways]
 
 
 @pytest.fixture
@@ -93,6 +105,41 @@ def test_nothing_more_moves_when_the_nodes_that_took_the_work_are_late_in_turn(n
     assert not any(lag.sheds_clients(nodes.now_s) for lag in nodes.lags.values())
     for late in ("n1", "n2 n4", "n0 n1 n2 n4 n5"):
         assert nodes.run(15, lambda name, late=late: 0.9 if name in late else PROMPT_S) == []
+
+
+def busy(count):
+    for lag in (nodes := Nodes(count)).lags.values():
+        lag.pause_s = 0.02
+    nodes.run(5, lambda _: PROMPT_S)
+    return nodes
+
+
+@pytest.mark.parametrize("count", [3, 6, 12])
+@pytest.mark.parametrize("slow_s", [0.25, 0.6, 3.0])
+def test_nothing_leaves_a_busy_node_when_all_are_slow_or_the_log_stalls(count, slow_s):
+    nodes = busy(count)
+    for duration_s in (0.3, 1, 2, 5, 30):
+        nodes.run(duration_s, lambda _: slow_s)
+        nodes.run(10, lambda _: PROMPT_S)
+        assert not nodes.shedding() and not nodes.delaying
+
+
+def test_gateways_stay_if_only_one_other_node_could_take_them():
+    (nodes := busy(2)).run(30, lambda name: 1.0 if name == "n1" else PROMPT_S)
+    assert not nodes.shedding()
+
+
+def test_a_node_does_not_wait_for_its_beat_to_learn_that_it_is_late():
+    nodes = busy(12)
+    nodes.behind_s = {"n3": 2.0}
+    nodes.run(1.5, lambda name: 5.0 if name == "n3" else PROMPT_S)
+    assert nodes.delaying == {"n3"}
+
+
+def test_a_beat_that_is_only_lost_moves_nothing():
+    nodes, times_s = busy(12), itertools.chain([5.0], itertools.repeat(PROMPT_S))
+    nodes.run(10, lambda name: next(times_s) if name == "n3" else PROMPT_S)
+    assert not nodes.shedding() and not nodes.delaying
 
 
 def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, tmp_path):

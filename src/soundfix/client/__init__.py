@@ -7,7 +7,8 @@
 A call goes to the node that the client is using. If that is silent for a moment another is asked as well,
 which is a *hedge*, and the first answer counts. So a paused node costs that moment and no timeout.
 The moment follows how long answers take. Hedges of reports also have a budget, so a slow site is not sent
-everything twice. The client also leaves a node that says that it lags, and returns once that has ended.
+everything twice. The client also leaves a node that says that it lags, or whose feed falls behind, and
+returns later.
 """
 
 import asyncio
@@ -27,6 +28,7 @@ from typing import Any, Self
 import aiohttp
 import msgspec
 
+from soundfix.client.lateness import Lateness
 from soundfix.client.race import BACKOFF, FEED, NETWORK_ERRORS, REPORTS, Race
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import Rejection, Report
@@ -97,7 +99,7 @@ class ClientOptions:
     patience_s: float = 0.25
     """How long one node is waited for, at least, before another is asked as well."""
     silence_s: float = 0.6
-    """How long a feed may be silent before it is resumed on another node."""
+    """How long a feed may be silent, or how far it may fall behind, before it is resumed on another node."""
     give_up_s: float = 5.0
     """How long a call waits for any answer, after the time for its body. `send` and `follow` then go on."""
     tls: ssl.SSLContext | None = None
@@ -222,6 +224,7 @@ class Client:
         """Like `follow`, but yield whole Server-Sent Events as they came, several at a time."""
         keepalive_s = min(max(_KEEPALIVE_S, self._options.silence_s / 3), 60.0)
         lost, num_brief = False, 0
+        lateness = Lateness(self._options.silence_s)
         while True:
             patience = min(2 ** max(num_brief - 1, 0), _MOST_PATIENCE)
             await asyncio.sleep(random.uniform(0, patience - 1) * _SPREAD_S)
@@ -234,16 +237,18 @@ class Client:
                 lost = True
                 continue
             lost, url, num_returns, held = False, self._urls[0], self._num_returns, b""
-            opened_s = time.monotonic()
+            opened_s = asked_s = time.monotonic()
+            lateness.begin_stream()
             async with response:
                 async for events in _events(response, self._options.silence_s, patience):
                     held += events
                     # The regions come before the stream's place, without which it could not be resumed.
                     if (after := _last_cursor(events) or after) is None:
                         continue
+                    is_late = lateness.is_late(events, (now_s := time.monotonic()) - asked_s, now_s)
                     yield held
-                    held = b""
-                    if b"\n" + _LAGGING_COMMENT in b"\n" + events:
+                    held, asked_s = b"", time.monotonic()
+                    if is_late or events.startswith(_LAGGING_COMMENT) or b"\n" + _LAGGING_COMMENT in events:
                         self._leave(url)
                         if url != self._urls[0]:
                             break

@@ -19,6 +19,11 @@ def add_gauges(node: Surroundings, cores: CoreRole, relay: Relay | None) -> None
     state, gauge = ledger.state, metrics.gauge
     gauge("ready", "Whether this node can serve", lambda: presence.ready)
     gauge("lagging", "Whether it is so slow that others take its work", lambda: presence.lag.lags)
+    gauge(
+        "shedding_gateways",
+        "Whether it is so late that it sends them away",
+        lambda: presence.lag.sheds_gateways,
+    )
     gauge("round_trip_seconds", "How long its writes have lately taken", lambda: presence.round_trip_s)
     gauge("faults", "Parts of this node that do not work", lambda: len(presence.faults()))
     gauge("leading", "Whether this node writes the feed", lambda: LEADER in presence.holds)

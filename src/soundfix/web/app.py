@@ -164,7 +164,7 @@ async def _get_service_worker(request: web.Request) -> web.FileResponse:
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(USUAL_HEADERS)
-    if (service := request.app.get(SERVICE)) and service.lag.lags:
+    if (service := request.app.get(SERVICE)) and service.lag.sheds_gateways:
         response.headers.update(LAGGING_HEADERS)
     if isinstance(response, web.FileResponse):
         response.headers["Content-Security-Policy"] = " ".join(

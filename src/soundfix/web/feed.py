@@ -86,7 +86,7 @@ async def feed(request: web.Request) -> web.StreamResponse:
     if not service.ready or request.transport is None:
         raise Unavailable("this node is not ready")
     check_token(request)
-    stream = Stream(request.transport, bearer(request), request[TOKEN].role, wanted, framing)
+    stream = Stream(request.protocol, bearer(request), request[TOKEN].role, wanted, framing)
     stream.cursor, stream.wants_marks = (
         cursor,
         params.choice_of(request, "marks", ("false", "true")) == "true",
@@ -111,6 +111,7 @@ async def feed(request: web.Request) -> web.StreamResponse:
     finally:
         hub.release(stream)
         hub.streams.remove(stream)
+        hub.wide.forget(stream)
     return response
 
 

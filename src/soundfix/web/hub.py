@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
+from aiohttp.base_protocol import BaseProtocol
 
 from soundfix.cluster.service import Service
 from soundfix.connectors.sections import Section
@@ -31,6 +32,7 @@ from soundfix.web.catching_up import CatchingUp
 from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, places_near
 from soundfix.web.filters import EVERYTHING, FeedFilter, FilterIndex, areas_of
 from soundfix.web.line_events import Events, Text
+from soundfix.web.wide_streams import WideStreams
 from soundfix.web.written_lines import WrittenLines
 
 MIN_KEEPALIVE_S = 0.2
@@ -70,9 +72,10 @@ class Stream:
     """One client's connection."""
 
     def __init__(
-        self, transport: asyncio.Transport, secret: str, role: Role, wanted: FeedFilter, framing: Framing
+        self, protocol: BaseProtocol, secret: str, role: Role, wanted: FeedFilter, framing: Framing
     ) -> None:
-        self.transport = transport
+        assert protocol.transport is not None
+        self.transport, self._protocol = protocol.transport, protocol
         self.secret = secret
         self.role = role
         self.wanted = wanted
@@ -91,6 +94,9 @@ class Stream:
         """That of the marks when it was last told of them."""
         self.wants_far_regions = True
         self.wrote_s = 0.0
+        self.num_bytes = 0
+        """Those written since `WideStreams` last looked."""
+        self._is_wide = False
         self.told_of_lag_s = -math.inf
         self.is_waiting = self.has_begun = self.ended = False
         """The first is whether it is behind, and waits for the node and not for its client."""
@@ -120,7 +126,18 @@ class Stream:
     @property
     def is_full(self) -> bool:
         """Whether it should be sent no more for now."""
-        return self.transport.is_closing() or self.transport.get_write_buffer_size() > _BEHIND_BYTES
+        if self.transport.is_closing():
+            return True
+        return (
+            self._protocol.writing_paused
+            if self._is_wide
+            else self.transport.get_write_buffer_size() > _BEHIND_BYTES
+        )
+
+    def widen(self, num_bytes: int) -> None:
+        """Let so much be unsent before it counts as full."""
+        self._is_wide = True
+        self.transport.set_write_buffer_limits(num_bytes)
 
     def write(self, events: Text, now_s: float) -> None:
         """Send whole Server-Sent Events."""
@@ -128,7 +145,7 @@ class Stream:
             if self.framing.chunked:
                 events = b"".join((b"%x\r\n" % len(events), events, b"\r\n"))
             self.transport.write(events)
-            self.wrote_s = now_s
+            self.wrote_s, self.num_bytes = now_s, self.num_bytes + len(events)
 
 
 @dataclass
@@ -187,6 +204,7 @@ class Hub:
         self.archived = ArchivedShares(service, self.catching_up)
         self.boxes = EventBoxes()
         self.written = WrittenLines()
+        self.wide = WideStreams(service.feed.behind_s)
         self._passed = deque[tuple[int, float]](maxlen=_PASSED_KEPT)
         """Some of the feed's cursors, each with when it came."""
         self.region_states: dict[str, RegionState] = {}
@@ -224,7 +242,7 @@ class Hub:
         events, states = list(self._region_events.values()), list(self.region_states.values())
         self._all_regions = RegionNews(events, states, list(range(len(states))))
         for stream in (each for each in self.streams if not each.ended):
-            live = stream in self._live.get(stream.wanted, ())
+            live = self._is_live(stream)
             stream.region_bytes += len(own := stream.share_of(news))
             if live or (stream.regions is before and stream.region_bytes <= _BEHIND_BYTES):
                 stream.write(own, now_s)
@@ -294,11 +312,12 @@ class Hub:
             due_s = now_s + LOOK_S * is_slow
             self._count_waits(min(now_s - began_s, _LONGEST_TICK_S))
             self._tell_of_marks(cursor, now_s)
+            self.wide.find(self.streams, now_s)
             self._tell_of_lag(cursor, now_s)
             for stream in [each for each in self.streams if due_s - each.wrote_s >= each.framing.keepalive_s]:
                 if stream.transport.is_closing():
                     self._end([stream])
-                elif stream in self._live.get(stream.wanted, ()):
+                elif self._is_live(stream):
                     self._offer(stream, stream.framing.keepalive(cursor), cursor, now_s)
                 elif stream.is_waiting and not stream.transport.get_write_buffer_size():
                     # In silence its client would leave, and begin again on a node that is just as busy.
@@ -308,22 +327,31 @@ class Hub:
         """A stream that is catching up hears of them once it is live."""
         revision = self._service.marks.revision
         for stream in [each for each in self.streams if each.wants_marks]:
-            if stream.marks_revision != revision and stream in self._live.get(stream.wanted, ()):
+            if stream.marks_revision != revision and self._is_live(stream):
                 stream.marks_revision = revision
                 self._offer(stream, b"event: marks\ndata: {}\n\n", cursor, now_s)
 
     def _tell_of_lag(self, cursor: int, now_s: float) -> None:
         """Streams of the whole site are told first, since each costs as much as hundreds of an area."""
-        if not self._service.lag.sheds_clients(time.monotonic()):
+        lag = self._service.lag
+        for stream in self.wide.to_leave(self._is_live, lag.delays_lines(time.monotonic()), now_s):
+            self._tell_to_leave(stream, cursor, now_s)
+        if not lag.sheds_clients(time.monotonic()):
             return
         due = [each for each in self.streams if now_s > each.told_of_lag_s + _LAG_TOLD_EVERY_S]
         due.sort(key=lambda stream: (stream.told_of_lag_s, bool(stream.wanted.box or stream.wanted.sections)))
         for stream in [each for each in due if each.has_begun and not each.ended][:_TOLD_OF_LAG_A_TICK]:
-            stream.told_of_lag_s, word = now_s, stream.framing.comment(b"lagging")
-            if stream in self._live.get(stream.wanted, ()):
-                self._offer(stream, stream.framing.keepalive(cursor) + word, cursor, now_s)
-            else:
-                stream.write(stream.framing.keepalive(stream.cursor) + word, now_s)
+            self._tell_to_leave(stream, cursor, now_s)
+
+    def _tell_to_leave(self, stream: Stream, cursor: int, now_s: float) -> None:
+        stream.told_of_lag_s, word = now_s, stream.framing.comment(b"lagging")
+        if self._is_live(stream):
+            self._offer(stream, stream.framing.keepalive(cursor) + word, cursor, now_s)
+        else:
+            stream.write(stream.framing.keepalive(stream.cursor) + word, now_s)
+
+    def _is_live(self, stream: Stream) -> bool:
+        return stream in self._live.get(stream.wanted, ())
 
     async def watch_tokens(self) -> None:
         """End the streams of revoked tokens, also while nothing is written."""

@@ -121,7 +121,7 @@ class LeanPath:
 
     def response(self, status: int, extra: bytes, body: bytes) -> bytes:
         """Return all the bytes of an answer, given the lines of any further headers."""
-        if self.service.lag.lags:
+        if self.service.lag.sheds_gateways:
             extra += _header_lines(LAGGING_HEADERS)
         start = _start_of_answer(status, int(time.time()))
         return b"%b%bContent-Length: %d\r\n\r\n%b" % (start, extra, len(body), body)

@@ -180,7 +180,8 @@ class Node(Author):
     def lag(self):
         """From now on, pass for much slower than the site's other nodes."""
         lag = self.service.lag
-        lag.compare, lag.sheds_clients, lag.lags = lambda *_: None, lambda _: True, True
+        lag.compare, lag.sheds_clients = lambda *_: None, lambda _: True
+        lag.lags = lag.sheds_gateways = True
 
     def sample(self, name, labels):
         """Read a metric on the node's own thread, as `/metrics` does, unless the node has stopped."""

@@ -3,11 +3,16 @@
 Live reports have a window, as in TCP: only so many may be on their way through the log. The rest wait
 outside it, where they hold up no beat and no line. A backlog is paced by delay, as in LEDBAT: it goes faster
 while the parts' holders keep up, and slower as soon as one of them does not.
+
+On a large site some machine is nearly always late, whatever the backlogs do. So a holder that stays late
+while all of them are at their slowest is *excused*, and up to a quarter of the holders are. One that a
+backlog has made late recovers then, and still sets the pace. See journal/slow-machines.md.
 """
 
 import math
 import time
 from collections import deque
+from dataclasses import dataclass
 
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.rates import Rate
@@ -41,6 +46,31 @@ _RISE_PER_S = (
 )
 _MOST_FALL_PER_S = 3.0  # One lag, as in an election, then costs a backlog only a few seconds.
 _BACKLOG_ENDS_S = 5.0  # After so long without a record, the next begins a new backlog.
+# A holder is excused for a while once it has been late for so long, and still has this share of its lag.
+_UNHELPED_S, _UNHELPED_SHARE, _EXCUSED_S = 2.0, 0.9, 60.0
+_HOLDERS_TO_AN_EXCUSE = 4
+
+
+@dataclass(slots=True, eq=False)
+class _Holder:
+    """What a node's beats have said."""
+
+    strain: float = 0.0
+    """Its lag as a multiple of what is tolerated."""
+    until_s: float = -math.inf
+    """Until when that counts."""
+    trial: tuple[float, float] | None = None
+    """While it is late and no backlog is to blame: a time, and its strain then."""
+    excused_until_s: float = -math.inf
+
+    def note(self, strain: float, are_backlogs_slowest: bool, now_s: float) -> None:
+        self.strain, self.until_s = strain, now_s + _LAG_LASTS_S
+        if strain < 1 or not are_backlogs_slowest:
+            self.trial = None
+        elif self.trial is None or now_s > self.trial[0] + _UNHELPED_S:
+            if self.trial and strain > _UNHELPED_SHARE * self.trial[1]:
+                self.excused_until_s = now_s + _EXCUSED_S
+            self.trial = now_s, strain
 
 
 class Congestion:
@@ -55,10 +85,13 @@ class Congestion:
         self._quickest_s = 0.0
         self._applied = deque[tuple[int, float]](maxlen=_TIMED_ENTRIES)
         """The last entries' positions, and when this node applied them."""
-        self._strains: dict[str, tuple[float, float]] = {}
-        """By node: its lag as a multiple of what is tolerated, and until when that counts."""
+        self._holders: dict[str, _Holder] = {}
+        """By node. This one counts as a holder, and is never excused."""
+        self._backlogs: dict[str, tuple[float, float]] = {}
+        """By node that has any: its `backlog_hz`, and until when that counts."""
         self._backlog_hz, self._paced_s = _LEAST_BACKLOG_HZ, -math.inf
         presence.reports_hz = lambda: self._usual.hz
+        presence.backlog_hz = lambda: self._backlog_hz * (time.monotonic() < self._paced_s + _BACKLOG_ENDS_S)
         replica.observers.append(self._observe)
         replica.after_entry.append(self._note_entry)
 
@@ -95,11 +128,24 @@ class Congestion:
         if (passed_s := now_s - self._paced_s) > _BACKLOG_ENDS_S:
             own_hz = _FIRST_SITE_BACKLOG_HZ / max(len(self._presence.nodes), 1)
             self._backlog_hz, passed_s = max(own_hz, _FIRST_BACKLOG_SHARE * self._usual.hz), 0.0
-        strain = max([live_strain, *(each for each, until_s in self._strains.values() if now_s < until_s)])
+        strain, most_hz = self._limits(now_s)
+        strain = max(strain, live_strain)
         change = _RISE_PER_S * (1 - strain) if strain < 1 else -_MOST_FALL_PER_S * min(strain - 1, 1)
         rate_hz = self._backlog_hz * math.exp(change * passed_s)
-        self._backlog_hz, self._paced_s = min(max(rate_hz, _LEAST_BACKLOG_HZ), _MOST_BACKLOG_HZ), now_s
+        self._backlog_hz, self._paced_s = max(min(rate_hz, most_hz), _LEAST_BACKLOG_HZ), now_s
         return num_reports / self._backlog_hz
+
+    def _limits(self, now_s: float) -> tuple[float, float]:
+        """Return the strain that sets the pace, and the greatest pace.
+
+        A late holder that is excused must still apply all backlogs, so they then share one node's most.
+        """
+        holders = [each for each in self._holders.values() if now_s < each.until_s]
+        slow = [each for each in holders if now_s < each.excused_until_s]
+        excused = sorted(slow, key=lambda each: -each.strain)[: (len(holders) - 1) // _HOLDERS_TO_AN_EXCUSE]
+        strain = max((each.strain for each in holders if each not in excused), default=0.0)
+        num_others = sum(node != self._presence.name for node in self._backlogs)
+        return strain, _MOST_BACKLOG_HZ / (1 + num_others * bool(excused))
 
     def _note_entry(self) -> None:
         self._applied.append((self._replica.ledger.state.position, time.monotonic()))
@@ -107,6 +153,10 @@ class Congestion:
     def _observe(self, beat: Record, _: Outcome) -> None:
         if not isinstance(beat, Beat) or beat.clock_s is None:
             return
+        now_s = time.monotonic()
+        if beat.backlog_hz or self._backlogs:
+            paces = self._backlogs | {beat.node: (beat.backlog_hz, now_s + _LAG_LASTS_S)}
+            self._backlogs = {node: pace for node, pace in paces.items() if pace[0] and now_s < pace[1]}
         if is_own := beat.origin == self._replica.origin:
             self._round_trips_s.append(self._presence.now_s() - beat.clock_s)
             self._quickest_s = min(self._round_trips_s)
@@ -115,7 +165,8 @@ class Congestion:
                 self._lag_s(beat.position) / (_TOLERATED_LAG_S + 2 * self._quickest_s),
                 beat.core_lag_s / _TOLERATED_CORE_LAG_S,
             )
-            self._strains[beat.node] = strain, time.monotonic() + _LAG_LASTS_S
+            are_slowest = not is_own and all(hz < 2 * _LEAST_BACKLOG_HZ for hz, _ in self._backlogs.values())
+            self._holders.setdefault(beat.node, _Holder()).note(strain, are_slowest, now_s)
 
     def _lag_s(self, position: int) -> float:
         """Return how long ago this node applied the first entry after a position."""

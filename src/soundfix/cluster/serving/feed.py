@@ -1,11 +1,13 @@
 """The committed feed on one node: handed to listeners as it comes, and read from a cursor."""
 
 import asyncio
+import math
 import re
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol, TypeVar
 from weakref import WeakValueDictionary
 
+import numpy as np
 from cachetools import LRUCache
 
 from soundfix.cluster.errors import CursorGone, Unavailable
@@ -85,6 +87,15 @@ class FeedTail:
     def forgotten(self) -> int:
         """Every line after this cursor is in memory, with no hole among them."""
         return self._feed.lines.forgotten
+
+    def behind_s(self, cursor: int) -> float:
+        """Return how much older the line after a cursor is than the newest, or NaN if it is not in memory."""
+        if cursor < self.forgotten:
+            return math.nan
+        if cursor >= (last := self._state.cursor):
+            return 0.0
+        times_s = self._feed.lines.at(np.array([cursor + 1, last])).heads["published_s"]
+        return float(times_s[1] - times_s[0])
 
     def resolve(self, text: str) -> int:
         """Return the place in the feed that a client's cursor names."""

@@ -104,6 +104,7 @@ class Presence:
         self.core_lag: Callable[[], int] = int
         self.core_lag_s: Callable[[], float] = float
         self.reports_hz: Callable[[], float] = float
+        self.backlog_hz: Callable[[], float] = float
         self.usage: Callable[[], Usage | None] = lambda: None
         self.ready = False
         """What the other nodes are told."""
@@ -198,6 +199,7 @@ class Presence:
             self._confirmed, self._wall_offset_s = None, beat.wall_s - sent_s
             self._confirmed_s = min(self._confirmed_s, sent_s)
             self.peers.waiting_since_s = sent_s
+            self.lag.note_beat_sent(sent_s)
             with contextlib.suppress(Unavailable):
                 await self._replica.commit(beat)
                 self._note_round_trip(took_s := time.monotonic() - sent_s)
@@ -218,6 +220,9 @@ class Presence:
         self.lag.note_round_trip(took_s)
         self.round_trip_s = self._replica.round_trip_s = self.lag.round_trip_s
         self.peers.note_round_trip(max(self.round_trip_s, took_s), now_s := time.monotonic())
+        self._compare(now_s)
+
+    def _compare(self, now_s: float) -> None:
         self.lag.archive_s = self._replica.archiver.write_s
         self.lag.compare(self.name, self.peers.other_beats(now_s), self.ready, now_s)
 
@@ -288,6 +293,8 @@ class Presence:
             lags=self.lag.lags,
             pause_s=self.lag.pause_s,
             archive_s=self.lag.archive_s,
+            sheds_gateways=self.lag.sheds_gateways,
+            backlog_hz=self.backlog_hz(),
         )
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
@@ -309,6 +316,10 @@ class Presence:
             self.peers.hear(record, now_s)
             if record.node == self.name and record.origin != self._replica.origin:
                 self._namesake_heard_s = now_s
+        if isinstance(record, Beat) and record.node != self.name and record.clock_s is not None:
+            is_overdue = self.lag.hear(record.node, self.now_s() - record.clock_s, time.monotonic())
+            if is_overdue:
+                self._compare(time.monotonic())
 
     def _fresh(self, now_s: float) -> bool:
         return now_s - self._confirmed_s < _FRESH_S + PATIENT_ROUND_TRIPS * self.round_trip_s
@@ -333,7 +344,15 @@ class Presence:
 
 
 def _standing(beat: Beat) -> object:
-    return beat.able, beat.holds, beat.ready, beat.faults, beat.clock_s is None, beat.lags
+    return (
+        beat.able,
+        beat.holds,
+        beat.ready,
+        beat.faults,
+        beat.clock_s is None,
+        beat.lags,
+        beat.sheds_gateways,
+    )
 
 
 def _wakes(record: Record, outcome: Outcome) -> bool:

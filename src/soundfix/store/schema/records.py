@@ -138,6 +138,10 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """How late its event loop has lately run timers."""
     archive_s: float = 0.0
     """How long each write of its archive has lately taken, or 0 if it does not say."""
+    sheds_gateways: bool = False
+    """Whether it is so late that it sends its gateways to the other nodes."""
+    backlog_hz: float = 0.0
+    """The pace at which it takes backlogs, or 0 if it has none."""
 
 
 class _ReportsFields(_Record):
