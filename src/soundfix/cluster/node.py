@@ -45,8 +45,10 @@ from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service
 from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.serving.usage import ThisMachine
+from soundfix.cluster.serving.warm import KERNELS
 from soundfix.cluster.splits import Splits
 from soundfix.cluster.tasks import keep_running, running
+from soundfix.compiler.cache import load_cached
 from soundfix.model.errors import InputError
 from soundfix.store.archive.writer import SyncFailed, upgrade_archive
 from soundfix.store.ledger.inapplicable import Inapplicable
@@ -215,6 +217,8 @@ class _Node:
         self.trouble = "bringing its archive to this release's format"
         await asyncio.to_thread(upgrade_archive, self.folder.archive)
         self.trouble = None
+        # After a power cut the replicas hold an election meanwhile.
+        await asyncio.to_thread(list, load_cached(KERNELS))
         service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
         # Made first, because it may add tasks that the service must have before it leads.
         app = self.apps.app(service)

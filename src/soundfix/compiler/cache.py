@@ -66,9 +66,9 @@ def is_cached(dispatcher: Any) -> bool:
     return any(any(folder.glob(f"{prefix}-*")) for folder, prefix in places if os.access(folder, os.R_OK))
 
 
-def load_cached() -> Iterator[None]:
-    """Load every imported function for all the types that it has been compiled for. Yield after each."""
-    for dispatcher in list(_dispatchers):
+def load_cached(dispatchers: Iterable[Any] = _dispatchers) -> Iterator[None]:
+    """Load some functions, or all, for every type that they have been compiled for. Yield after each."""
+    for dispatcher in list(dispatchers):
         for folder, prefix in dispatcher._cache.places(dispatcher.targetctx.codegen()):
             loaded = {_file_name(prefix, signature) for signature in dispatcher.signatures}
             for path in folder.glob(f"{prefix}-*") if os.access(folder, os.R_OK) else ():

@@ -31,6 +31,7 @@ from soundfix.cluster.quorum.etcd_wal import (
     read_end,
     read_puts,
     read_requests,
+    reading_once,
 )
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.tasks import running
@@ -219,6 +220,10 @@ class EtcdMember:
         return stored
 
     def _read(self) -> Stored:
+        with contextlib.nullcontext() if self.running else reading_once():
+            return self._read_folder()
+
+    def _read_folder(self) -> Stored:
         if (end := read_end(self._wal_dir)) is None or not (self.running or self._is_verified(end)):
             return Stored()
         with contextlib.suppress(*_UNREADABLE):

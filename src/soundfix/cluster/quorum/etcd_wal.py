@@ -10,6 +10,7 @@ import contextlib
 import json
 import operator
 from collections.abc import Iterator, Sequence
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -38,6 +39,9 @@ _CHECKED_RECORDS = 10_000
 # A new cluster's members write their own names in this term, and its first leader has a later one.
 FOUNDING_TERM = 1
 
+_Records = list[tuple[int, dict[int, Any]]]
+_known = ContextVar[dict[Path, _Records]]("known")
+
 
 class RaftEnd(NamedTuple):
     """The last entry of a Raft log. Of two logs, the one with the greater end is the more up to date."""
@@ -46,22 +50,30 @@ class RaftEnd(NamedTuple):
     index_: int
 
 
+@contextlib.contextmanager
+def reading_once() -> Iterator[None]:
+    """Within the block, this thread reads each log only once. That is right for a stopped member's."""
+    token = _known.set({})
+    try:
+        yield
+    finally:
+        _known.reset(token)
+
+
 def read_end(wal_dir: Path) -> RaftEnd | None:
     """Returns the last entry before any torn write, or None if there is no readable one."""
     try:
-        frames = _last_frames(wal_dir)
+        records = _last_records(wal_dir)
     except OSError:
         return None
     last_entry = last_snapshot = None
-    with contextlib.suppress(DecodeError, KeyError, TypeError):
-        for kind, data in _intact_records(frames):
+    with contextlib.suppress(KeyError):
+        for kind, fields in records:
             if kind == _ENTRY:
                 # An entry replaces any at or after its index, so the last one written is the end.
-                entry = fields_of(data)
-                last_entry = RaftEnd(entry[_ENTRY_TERM], entry[_ENTRY_INDEX])
+                last_entry = RaftEnd(fields[_ENTRY_TERM], fields[_ENTRY_INDEX])
             elif kind == _SNAPSHOT:
-                snapshot = fields_of(data)
-                last_snapshot = RaftEnd(snapshot[_SNAPSHOT_TERM], snapshot[_SNAPSHOT_INDEX])
+                last_snapshot = RaftEnd(fields[_SNAPSHOT_TERM], fields[_SNAPSHOT_INDEX])
     return max((end for end in (last_entry, last_snapshot) if end is not None), default=None)
 
 
@@ -134,15 +146,13 @@ def _after_changes(
 def read_puts(wal_dir: Path, end: int) -> dict[int, bytes]:
     """Returns the values of the last puts in a log that ends at this index, by index and in order."""
     entries: dict[int, dict[int, Any]] = {}
-    with contextlib.suppress(DecodeError, KeyError, TypeError):
-        for kind, data in _intact_records(_last_frames(wal_dir)):
+    with contextlib.suppress(KeyError):
+        for kind, fields in _last_records(wal_dir):
             if kind == _ENTRY:
-                entry = fields_of(data)
-                entries[entry[_ENTRY_INDEX]] = entry
+                entries[fields[_ENTRY_INDEX]] = fields
             elif kind == _SNAPSHOT:
-                snapshot = fields_of(data)
-                covered = snapshot[_SNAPSHOT_INDEX]
-                if entries.get(covered, {}).get(_ENTRY_TERM) != snapshot[_SNAPSHOT_TERM]:
+                covered = fields[_SNAPSHOT_INDEX]
+                if entries.get(covered, {}).get(_ENTRY_TERM) != fields[_SNAPSHOT_TERM]:
                     # It came from the leader, and may stand for other entries than those before it.
                     entries = {index: entry for index, entry in entries.items() if index > covered}
     kinds = {
@@ -169,15 +179,27 @@ def _last_entries(wal_dir: Path) -> tuple[dict[int, dict[int, Any]], int]:
     """Returns the entries' fields by index, in the order of their writing, and the last committed index."""
     entries: dict[int, dict[int, Any]] = {}
     commit = 0
-    with contextlib.suppress(DecodeError, KeyError, TypeError):
-        for kind, data in _intact_records(_last_frames(wal_dir)):
+    with contextlib.suppress(KeyError):
+        for kind, fields in _last_records(wal_dir):
             if kind == _ENTRY:
-                entry = fields_of(data)
-                entries.pop(entry[_ENTRY_INDEX], None)
-                entries[entry[_ENTRY_INDEX]] = entry
+                entries.pop(fields[_ENTRY_INDEX], None)
+                entries[fields[_ENTRY_INDEX]] = fields
             elif kind == _STATE:
-                commit = fields_of(data)[_STATE_COMMIT]
+                commit = fields[_STATE_COMMIT]
     return entries, commit
+
+
+def _last_records(wal_dir: Path) -> _Records:
+    """Returns the kinds and fields of the last entries, states and snapshots before any torn write."""
+    known = _known.get({})
+    if wal_dir not in known:
+        frames, records = _last_frames(wal_dir), _Records()
+        with contextlib.suppress(DecodeError, KeyError, TypeError):
+            for kind, data in _intact_records(frames):
+                if kind in (_ENTRY, _STATE, _SNAPSHOT):
+                    records.append((kind, fields_of(data)))
+        known[wal_dir] = records
+    return known[wal_dir]
 
 
 def _last_frames(wal_dir: Path) -> collections.deque[bytes]:
