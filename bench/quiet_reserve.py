@@ -4,7 +4,8 @@
     python -m bench.quiet_reserve FOLDER --arrays 260000 --nodes 3
 
 Each gateway keeps a connection. Once every array has been heard and the site has settled, its costs are
-counted through a silence. Then come shots, each the first that its ground has ever heard.
+counted through a silence. Then come sounds, nearly each the first that its ground has ever heard. They are
+scored by kind, since only a gunshot is published at once there. See docs/limits.md.
 """
 
 import argparse
@@ -29,14 +30,13 @@ from soundfix.cluster.tasks import running
 from soundfix.model.location import Location
 from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import report_lines
-from soundfix.simulator.laws import BEAT, DIRECT
+from soundfix.simulator.laws import BEAT, DIRECT, KINDS
 from soundfix.simulator.lines import Origin
 from soundfix.simulator.scenario import SCENARIOS, Radio
 from soundfix.simulator.senders import Destination, Due, sending
 from soundfix.simulator.stage import draw_stage
 
-SHOTS_HZ = 0.5
-LEAST_ARRAYS = 4  # A shot counts if so many reported it directly.
+LEAST_ARRAYS = 4  # A sound counts if so many reported it directly.
 TAIL_S = 15.0
 
 
@@ -46,7 +46,7 @@ def make_world(options):
         SCENARIOS["reserve"],
         num_arrays=options.arrays,
         duration_s=options.shots_from + options.shooting,
-        events_per_array_s=SHOTS_HZ / options.arrays,
+        events_per_array_s=options.sounds_hz / options.arrays,
         uneven=False,
         heartbeat_s=options.heartbeat_s,
         fix_share=options.fixes,
@@ -130,14 +130,16 @@ def print_shots(stage, delivered, seen):
                 firsts["located"][event] = seen_s - thirds_s[event]
                 error_m = np.hypot(*(to_metres(line.lon, line.lat) - stage.sounds["position_m"][event, :2]))
                 fits.append((error_m, line.ellipse.semi_major_m))
-    for name, waits_s in firsts.items():
-        waits_s = np.sort([waits_s.get(event, np.inf) for event in thirds_s])
-        half_s, most_s, last_s = waits_s[[len(waits_s) // 2, len(waits_s) * 9 // 10, -1]]
-        print(
-            f"Of {len(waits_s)} shots, first line ({name}): {np.isfinite(waits_s).sum()} had one, "
-            f"{(waits_s <= 2).sum()} within 2 s; "
-            f"half {half_s:.2f} s, nine in ten {most_s:.2f}, last {last_s:.2f}"
-        )
+    for kind in np.unique(stage.sounds["kind"][list(thirds_s)]):
+        events = [event for event in thirds_s if stage.sounds["kind"][event] == kind]
+        for name, first_s in firsts.items():
+            waits_s = np.sort([first_s.get(event, np.inf) for event in events])
+            half_s, most_s, last_s = waits_s[[len(waits_s) // 2, len(waits_s) * 9 // 10, -1]]
+            print(
+                f"Of {len(waits_s)} first sounds ({KINDS[kind]}), first line ({name}): "
+                f"{np.isfinite(waits_s).sum()} had one, {(waits_s <= 2).sum()} within 2 s; "
+                f"half {half_s:.2f} s, nine in ten {most_s:.2f}, last {last_s:.2f}"
+            )
     errors_m, majors_m = np.reshape(fits or [np.nan] * 2, (-1, 2)).T
     print(
         f"Median error {np.median(errors_m):.0f} m and semi-major {np.median(majors_m):.0f} m; "
@@ -163,7 +165,7 @@ async def measure(options, stage, delivered, cluster):
             "While arrays are first heard", pids, start_s + options.shots_from - options.silence
         )
         await print_costs("In silence", pids, start_s + options.shots_from)
-        await print_costs("With shots", pids, start_s + options.shots_from + options.shooting)
+        await print_costs("With sounds", pids, start_s + options.shots_from + options.shooting)
         await asyncio.sleep(TAIL_S)
         playing.cancel()
     print_shots(stage, delivered, seen)
@@ -182,6 +184,7 @@ def main():
     parser.add_argument("--settling", type=float, default=60.0, help="seconds after every array is heard")
     parser.add_argument("--silence", type=float, default=60.0, help="seconds")
     parser.add_argument("--shooting", type=float, default=60.0, help="seconds")
+    parser.add_argument("--sounds-hz", type=float, default=0.5, help="about a third are gunshots")
     parser.add_argument("--look-s", type=float, default=60.0, help="between two looks at the site's status")
     options = parser.parse_args()
     options.shots_from = options.heartbeat_s + options.settling + options.silence
