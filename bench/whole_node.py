@@ -117,7 +117,9 @@ async def script(options, folder):
 
         async def keep_appending():  # One at a time, since a seat's records must stay in order.
             while True:
-                await log.append(await entries.get())
+                due_s, entry = await entries.get()
+                await asyncio.sleep(due_s - time.time())
+                await log.append(entry)
 
         async with running(others.follow(), keep_appending()):
             await others.found_site()
@@ -143,7 +145,9 @@ async def script(options, folder):
                     while pipe.poll():
                         made.append(pipe.recv_bytes())
                     if not options.gathers:
-                        entries.put_nowait(records.encode_entry(made))
+                        entries.put_nowait(
+                            (time.time() + options.delay * options.slow, records.encode_entry(made))
+                        )
                     for place, record in enumerate(made * options.gathers, number):
                         is_ordered = records.kind_of(record) is records.Feed
                         relays[0 if is_ordered else place % len(relays)].send("n1", record)
@@ -268,7 +272,7 @@ async def answering(relay, own):
 
 
 async def serve(options, settings, folder, pipe):
-    bundler._BUSY_SPACING_S = SPACING_S * options.slow
+    bundler.BUSY_SPACING_S = SPACING_S * options.slow
     for name in ("_ARCHIVIST", "_SEALER", "_READER"):
         terms = getattr(archive_work, name)
         free_cores = {"auto": terms.free_cores / options.slow, "always": 0.0, "never": math.inf}[
@@ -306,7 +310,7 @@ async def serve(options, settings, folder, pipe):
             await stack.enter_async_context(running(lender.run()))
         port = connections.Port(listener, (lambda: tls) if options.tls else None, lender)
         await stack.enter_async_context(port.serving(create_app(service, radios)))
-        while not (service.ready and service._archiver.stored.stored_epoch):
+        while not (service.ready and service._archiver.stored.stored_epoch) or (lender and not lender.is_up):
             await asyncio.sleep(0.1)
         await service.census.read_epoch()
         route_to_cores(options, service)
@@ -368,6 +372,9 @@ def parse_arguments():
     parser.add_argument("--gathers", action="store_true")
     parser.add_argument("--leads", action="store_true")
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument(
+        "--delay", type=float, default=0.0, help="seconds that each append waits, as on full machines"
+    )
     parser.add_argument("--slow", type=float, default=1.0)
     parser.add_argument("--warm-up", type=float, default=15.0)
     parser.add_argument("--duration", type=float, default=20.0)

@@ -90,7 +90,7 @@ def choose(variant):
         case ["pool", *gaps_ms]:
             set_gaps(*(float(gap_ms) / 1000 for gap_ms in gaps_ms))
         case ["busy", spacing_ms]:
-            bundler._BUSY_SPACING_S = float(spacing_ms) / 1000
+            bundler.BUSY_SPACING_S = float(spacing_ms) / 1000
         case ["early"]:
             congestion._MOST_SLACK = 0.0
         case ["singly"]:

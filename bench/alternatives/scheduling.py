@@ -95,7 +95,7 @@ def install(folder):
         )
 
     def enter(way):
-        now[0], bundler._BUSY_SPACING_S = way, way.spacing_s
+        now[0], bundler.BUSY_SPACING_S = way, way.spacing_s
         bundler._APPENDS_PER_GAP = 2.3 if way.spacing_s >= 0.018 else 0.0
         for role, process in processes_of(psutil.Process(), "node"):
             for thread in process.threads() if role in ROLES[:3] else ():

@@ -58,3 +58,19 @@ def test_news_is_passed_on_after_each_entry_unless_they_crowd(monkeypatch, gap_m
     loop.step()
     loop.close()
     assert told[-3] - told[-4] == told_ms and 2000 <= told[-1] <= 2026
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_s", "round_trip_s", "least_ms", "most_ms"),
+    [(4e6, 0.03, 15, 15), (4e6, 0.15, 50, 50), (4e6, 3.0, 60, 60), (25_000, 0.7, 0, 6.1)],
+)
+def test_only_a_busy_site_takes_fewer_turns_when_its_writes_are_slow(
+    monkeypatch, bytes_per_s, round_trip_s, least_ms, most_ms
+):
+    now_s, cadence, told_s = 0.0, Cadence(), []
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    cadence.is_spaced, cadence.tellers = True, [lambda: told_s.append(now_s)]
+    for step in range(100_000):
+        now_s = step / 10_000
+        cadence.note_entry(bytes_per_s / 10_000, round_trip_s)
+    assert least_ms - 0.2 <= 1000 * (told_s[-1] - told_s[-2]) <= most_ms + 0.2

@@ -35,7 +35,7 @@ _SHARES: dict[type[Record], float] = {PackedReports: 1.0, Beat: 1.0, DistrictPar
 _APPENDS_TIMED = 15
 # A large site always has lines waiting, so the gap alone would give it twice as many entries. They are
 # this far apart, which is little beside its other waits. A slower log's are nearer in proportion.
-_BUSY_SPACING_S = 0.025
+BUSY_SPACING_S = 0.025
 _BUSY_BYTES_PER_S = 250_000  # About 6,000 arrays at their peak.
 RATE_MEMORY_S = 2.0
 # An entry leaves early rather than grow past this, since each etcd member keeps its last 6,000 in memory.
@@ -52,7 +52,7 @@ OnFailure = Callable[[Unavailable], None]
 
 def spacing_s(bytes_per_s: float) -> float:
     """Return how far apart the entries of a log are, at least, that grows so fast."""
-    return _BUSY_SPACING_S * min(bytes_per_s / _BUSY_BYTES_PER_S, 1.0)
+    return BUSY_SPACING_S * min(bytes_per_s / _BUSY_BYTES_PER_S, 1.0)
 
 
 class Bundler:

@@ -39,6 +39,7 @@ _LOOK_UP_MINUTES = 4  # Looking up reports of so few different minutes reads lit
 # After an entry, the gateways that it has answered get this long to bring what they have gathered meanwhile.
 _LINGER_S = 0.002
 _LONGEST_GAP_S = 0.04  # The next record waits no longer for an entry.
+_USUAL_FILL = 0.7  # A record is not put off for longer than it usually takes to become so full.
 _LAG_LASTS_S = 0.02  # How far the cores are behind is asked at most this often.
 _RATE_OVER_S = 30.0  # The site's rate of reports is averaged over about this long.
 _WAITING_S = 3.0  # A busy node's queues hold so long's worth, which outlasts an election in etcd.
@@ -310,8 +311,14 @@ class Intake:
             timer = asyncio.get_running_loop().call_later(_LONGEST_GAP_S, self._next_is_due.set)
             await self._next_is_due.wait()
             timer.cancel()
-        slack_s = self.congestion.slack_s if lane.num_waiting < RECORD_REPORTS else 0.0
-        await asyncio.sleep(max(_LINGER_S, slack_s, sent_s + lane.pace.gap_s - time.monotonic()))
+        slack_s, gap_s = 0.0, lane.pace.gap_s
+        if lane.num_waiting < RECORD_REPORTS:
+            filling_s = _USUAL_FILL * RECORD_REPORTS / max(self.congestion.live_hz, 1.0)
+            slack_s, gap_s = (
+                self.congestion.slack_s,
+                max(gap_s, min(self._replica.cadence.least_gap_s, filling_s)),
+            )
+        await asyncio.sleep(max(_LINGER_S, slack_s, sent_s + gap_s - time.monotonic()))
 
     async def _commit(
         self, lane: Lane, num_reports: int, queued_s: float, storing: Awaitable[None]

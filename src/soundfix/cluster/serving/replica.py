@@ -230,7 +230,7 @@ class Replica:
                     writer.set_result(outcome)
         for tell in self.after_entry:
             tell()
-        self.cadence.note_entry(len(data))
+        self.cadence.note_entry(len(data), self.round_trip_s)
 
     def _step(
         self, step: Callable[..., _Result], position: int, given: object, entry: bytes, place: int
