@@ -23,9 +23,11 @@ An outage of 35 s leaves a machine about 290,000 reports, which cost 60 to 75 µ
 A loan begins after 8 s of need, if half a processor's worth would stay idle where only live work runs, and the node's timers are under 12 ms late. It ends at a quarter, at 18 ms, or once the need has gone.
 Cores that wait beside a whole idle processor are waiting for their host, so the background is then no longer kept paused.
 
-Paused processes now all run in the same 15% of each half second. After 30 s that becomes a half, since a machine that stays full must still follow its clocks.
+Paused processes now all run in the same 15% of each half second. After 30 s that becomes a half, since a machine that stays full must still follow its clocks. So it is while first maps are being made.
+A process leaves the idle policy only if it gets under 0.025 of a core, which is what a settled district now needs. At 0.05, six that shared what live work left of one processor all counted as starved.
 A node with districts also looks every half second while it is quiet. It used to look every 5 s, and a site's first sounds found every district free to use every processor.
 
 ## What is not known
 
 The thresholds come from the waits and idle times of those two runs. The machine on which they were written had other work on every processor, so the loan's own gain and its cost to live work were not timed there.
+On it, 9,000 arrays on three nodes and four shared cores lost their power for 20 s. 99.7% of the outage's sounds were located, and 99% within 106 s. A province has not been tried.

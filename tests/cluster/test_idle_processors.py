@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from types import SimpleNamespace
 
 import pytest
 
@@ -54,10 +55,10 @@ def test_cores_that_wait_for_their_host_beside_idle_processors_do_not_keep_the_b
     assert max(Machine().run(60, 3.0, waiting=0.8)[15:]) == 0
 
 
-def test_the_node_tells_its_children_of_a_loan(monkeypatch):
+def told_by(node, monkeypatch, until_s):
+    """Return what a node with busy cores, and one processor that is never idle, tells its children."""
     now_s, left = [0.0], []
-    monkeypatch.setenv(spare_cpus._VARIABLE, "")
-    monkeypatch.setattr(spare_cpus, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
+    monkeypatch.setattr(spare_cpus, "time", SimpleNamespace(monotonic=lambda: now_s[0]))
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(4)))
     monkeypatch.setattr(spare_cpus, "_core_times_s", lambda: {1: (1.5 * now_s[0], 0.0)})
     monkeypatch.setattr(spare_cpus, "processor_times_s", lambda: {"idle": [0.35 * now_s[0]] * 3 + [0.0]})
@@ -65,10 +66,33 @@ def test_the_node_tells_its_children_of_a_loan(monkeypatch):
     async def sleep(span_s):
         now_s[0] += span_s
         left.append(os.pread(node._file, 1, 0)[0])
-        if now_s[0] > 11:
+        if now_s[0] > until_s:
             raise TimeoutError
 
     monkeypatch.setattr(asyncio, "sleep", sleep)
     with contextlib.suppress(TimeoutError):
-        asyncio.run((node := SpareCpus()).run())
+        asyncio.run(node.run())
+    return left
+
+
+@pytest.fixture
+def node(monkeypatch):
+    monkeypatch.setenv(spare_cpus._VARIABLE, "")
+    return SpareCpus()
+
+
+def test_the_node_tells_its_children_of_a_loan(node, monkeypatch):
+    left = told_by(node, monkeypatch, 11)
     assert (left[1], left[-1]) == (3, 2)
+
+
+@pytest.mark.parametrize(
+    ("mapping_share", "until_s", "is_mild"), [(0, 20, False), (0, 40, True), (1, 20, True)]
+)
+def test_a_pause_is_milder_in_a_cold_start_and_once_it_has_lasted(
+    node, monkeypatch, mapping_share, until_s, is_mild
+):
+    node.is_node_late, node.mapping_share = lambda _: True, lambda _: mapping_share
+    assert told_by(node, monkeypatch, until_s)[-1] == (
+        spare_cpus._MILD_PAUSE if is_mild else spare_cpus._PAUSE
+    )

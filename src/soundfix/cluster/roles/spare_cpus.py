@@ -24,7 +24,7 @@ from soundfix.cluster import children
 from soundfix.cluster.processors import processor_times_s
 
 _VARIABLE = "SOUNDFIX_SPARE_CPUS_FILE"  # It names the node's file, of one byte: how many to leave alone.
-_LONG_PAUSE, _PAUSE = 254, 255
+_MILD_PAUSE, _PAUSE = 254, 255
 _LOOK_S, _QUIET_LOOK_S = 0.5, 5.0
 _BUSY_CORES = 0.3  # Cores that take less than this are hardly delayed.
 # The shares of their running time for which the cores may wait: before the background gives up a processor,
@@ -37,9 +37,9 @@ _MAPPING_STARVED = 1.0  # Up to this share, districts that lack their first maps
 _PRESSED_SHARE = 0.5
 # Live work is never left more processors than the cores use, with this margin and these for the node.
 _MARGIN, _SERVING_CPUS = 1.25, 1.5
-# Paused processes still run for the rest of each look, all at once, so that they follow the clocks. On a
-# machine that stays full for the next time, they need more than that.
-_PAUSED_SHARES, _LONG_PAUSE_S = {_PAUSE: 0.85, _LONG_PAUSE: 0.5}, 30.0
+# Paused processes still run for the rest of each look, all at once, so that they follow the clocks. They need
+# more than that in a cold start, and on a machine that stays full for the next time.
+_PAUSED_SHARES, _LONG_PAUSE_S = {_PAUSE: 0.85, _MILD_PAUSE: 0.5}, 30.0
 # The background is behind once its processors have been idle for less than this share, for so long. A settled
 # site's rounds and jobs end sooner. It has caught up once they have been idle for the next share and time.
 _FULL_SHARE, _BEHIND_S = 0.05, 8.0
@@ -156,8 +156,8 @@ class SpareCpus:
             both = times_s.keys() & before.keys()
             each_s = [(times_s[pid][0] - before[pid][0], times_s[pid][1] - before[pid][1]) for pid in both]
             ran_s, waited_s = sum(ran for ran, _ in each_s), harmful_wait_s(span_s, each_s)
-            is_late = self.is_node_late(looked_s)
-            allowance.look(span_s, ran_s, waited_s, is_late, self.mapping_share(looked_s))
+            is_late, mapping_share = self.is_node_late(looked_s), self.mapping_share(looked_s)
+            allowance.look(span_s, ran_s, waited_s, is_late, mapping_share)
             loan.look(
                 span_s,
                 list(map(operator.sub, idle_s, idle_before_s)),
@@ -167,8 +167,8 @@ class SpareCpus:
             )
             allowed = min(allowance.num_cpus + loan.num_cpus, num_cpus)
             paused_s = max(paused_s - span_s, 0.0) if allowed else min(paused_s + span_s, 2 * _LONG_PAUSE_S)
-            pause = _PAUSE if paused_s < _LONG_PAUSE_S else _LONG_PAUSE
-            left = min(num_cpus - allowed, _LONG_PAUSE - 1) if allowed else pause
+            pause = _PAUSE if paused_s < _LONG_PAUSE_S and not mapping_share else _MILD_PAUSE
+            left = min(num_cpus - allowed, _MILD_PAUSE - 1) if allowed else pause
             os.pwrite(self._file, bytes([left]), 0)
             looked_s, before, idle_before_s = looked_s + span_s, times_s, idle_s
             is_quiet = not left and ran_s < _BUSY_CORES * span_s / 2
