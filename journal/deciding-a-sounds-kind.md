@@ -41,6 +41,21 @@ On the gate's busy worlds, whose other sounds are as loud as their guns, false a
 The gate refused one world of thunder with no map, in which one shot of 12 lost its `delayed` line. Release 0.8.0 loses the same line if the replay's step is 0.47 or 0.49 s in place of 0.5 s,
 so that burst depends on when it is looked at. Why this change moved the simulated times of the calibrator's rounds by some milliseconds was not traced.
 
+## Thunder over arrays that give no elevations
+
+Such arrays let three claps in four alert, and the fix's own height had been found useless: on a map of flat arrays, shots on the ground were fitted at -190 to 170 m.
+But against the *level* ranges, the nearest arrays of a clap were 30 to 400 m late, and those of a shot were not. So `fit/aloft.py` fits the square of the height, with all arrays on one level.
+
+| Rule | Result |
+|---|---|
+| Levels, which flatten under a clap | Not built. A near array clips on a real shot, which flattens them too. |
+| h² over (40 m)² by 1.5 sigmas | It flagged 16 lines of sounds on the ground, on mountains, young maps and in automatic fire. |
+| By 2.5 sigmas | Two were left. In each only the nearest array was late, and one was a real clip's shot. |
+| **By 2.5 sigmas, and still over the ground without the nearest array** | Chosen. None of about 5,500 lines of the gate's worlds was flagged, nor any of 330 loud shots. |
+
+That alone still let the estimator promote a clap later, after it had bent a young map to fit it. So the line also says `thunder`, which stays with its event. To forbid such a promotion would
+lose a real shot whose first fix was too vague for its level to count. The figures are in [the bug's record](bugs/near-thunder-alerts-at-flat-arrays.md).
+
 ## What it costs, and what is left
 
 The rule believes the arrays' levels. On a still night, with all gains overstated by 0, 10 and 20 dB, 2, 5 and 38 of 81 other sounds alerted. Nothing in the reports tells overstated gains from a

@@ -61,7 +61,7 @@ def sounds(folder, is_final, count, has_thunder, rng):
     for row in rows:
         by_kind[{"chainsaw": "chainsaw", "thunderstorm": "thunder"}.get(row["category"], "other")].append(row)
     clips = folder / "Vietnam-Gunshots/data/clips" / ("testaddedgunshot/gunshot" if is_final else "gunshot")
-    shots = iter(rng.permutation(sorted(clips.iterdir())))
+    shots = iter(rng.permutation(sorted(clips.glob("[!.]*"))))
     shares = (
         {"gunshot": 0.3, "thunder": 0.7} if has_thunder else {"gunshot": 0.4, "chainsaw": 0.06, "other": 0.54}
     )
@@ -111,7 +111,7 @@ def record(made, background_db, rng, jobs):
     return {"sounds": truth, "places_m": places_m.tolist(), "reports": reports}
 
 
-def replay(world, out, apart_s, gain_db, rng):
+def replay(world, out, apart_s, gain_db, is_flat, rng):
     """Return each sound's lines. The sounds are played `apart_s` apart, to arrays with wrong clocks."""
     names = [f"a{number}" for number in range(len(world["places_m"]))]
     rows = []
@@ -119,6 +119,8 @@ def replay(world, out, apart_s, gain_db, rng):
         later_s = _CALM_S + report["time"] // _SLOT_S * (apart_s - _SLOT_S)
         rows.append(report | {field: report[field] + later_s for field in ("time", "received")})
         rows[-1]["level_db"] += gain_db
+        if is_flat and (doa := report.get("doa")):
+            rows[-1]["doa"] = (np.array([*doa[:2], 0.0]) / np.hypot(*doa[:2])).tolist()
     rows += [
         {"array": name, "boot": 1, "kind": "heartbeat", "time": time_s, "received": time_s}
         for name in names
@@ -175,6 +177,7 @@ if __name__ == "__main__":
     parser.add_argument("--apart", type=float, default=60.0, help="Seconds between sounds, 12 or more.")
     parser.add_argument("--background", type=float, default=40.0, help="In dB. A still night has 25.")
     parser.add_argument("--gain-error", type=float, default=0.0, help="Overstate all levels by so many dB.")
+    parser.add_argument("--flat", action="store_true", help="Take the elevations out of all directions.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4)
     given = parser.parse_args()
@@ -184,7 +187,6 @@ if __name__ == "__main__":
         made = list(sounds(given.folder, given.final, given.count, given.thunder, drawing))
         kept.write_text(json.dumps(record(made, given.background, drawing, given.jobs)))
     world = json.loads(kept.read_text())
-    for kind, counts in sorted(
-        score(world["sounds"], replay(world, given.out, given.apart, given.gain_error, replaying)).items()
-    ):
+    lines = replay(world, given.out, given.apart, given.gain_error, given.flat, replaying)
+    for kind, counts in sorted(score(world["sounds"], lines).items()):
         print(f"{kind}: " + ", ".join(f"{count} {words}" for words, count in counts.items()))

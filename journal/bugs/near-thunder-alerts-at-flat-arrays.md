@@ -1,11 +1,12 @@
-# Near thunder alerts as a gunshot at flat arrays
-
-This bug is open.
+# Near thunder alerted as a gunshot at flat arrays (mostly fixed)
 
 - **Found by:** An independent test of [the rule for a sound's kind](../deciding-a-sounds-kind.md) (by a model).
-- **How it shows:** Simulated claps came from points 100 to 500 m above the site, and every array called them `other`. At arrays that send z = 0, 8 of 10 alerted as gunshots, with no caution.
-  At arrays with elevations 2 of 10 did, and with release 0.8.0 none did. The rendered storm of `bench.audio.alerts`, with its elevations removed, gave 3 alerts for 28 claps, and each said that it may be thunder.
-- **Cause:** A loud bang whose levels fall with the range is called a gunshot, and only its elevations can show that it was in the air.
-- **What was considered:** The fitted height does not tell them apart on a quiet site with flat arrays. Shots on the ground were fitted at -96 to 128 m, and claps from 119 to 265 m up at -14 to 38 m in four of 16 cases.
-  Refusing the rule to such arrays would again lose the loud shots that detectors call `other`, which is worse. A caution on each of their shots would bring back [thunder on clear days](clear-day-alerts-say-thunder.md).
-- **Test:** `test_nor_does_a_clap_over_arrays_that_give_no_elevations` in `tests/site/test_kinds.py` is expected to fail.
+- **How it showed:** Simulated claps came from points 100 to 500 m above the site, and every array called them `other`. At arrays that send z = 0, 8 of 10 alerted as gunshots, with no caution.
+  At arrays with elevations 2 of 10 did, and with release 0.8.0 none did.
+- **Cause:** A loud bang whose levels fall with the range is called a gunshot, and only its elevations could show that it was in the air.
+- **Fix:** Its onsets show that too, since the nearest arrays hear a bang aloft late. `locate/fit/aloft.py` asks that before a bang is promoted. One that was aloft stays `other`, and may be thunder.
+  Over flat arrays 49 of 64 claps had alerted, 48 with no caution. Now 18 of 96 do, 8 with no caution. With elevations those figures were 8 and 8 of 64, and are 3 and 0 of 96.
+  All 192 loud shots of those worlds still alert with no caution, though no array called any a gunshot.
+- **Cost:** A few microseconds, when a loud bang with `other` labels is first promoted. A shot from a tower or a lone crag, far above all its near arrays, needs `gunshot` labels.
+- **Left:** A clap under about 150 m up is late by too little, above all if its fix has left the nearest arrays out. Thunder from beyond the arrays has no near hearer, and thunder that most arrays call a shot is not asked.
+- **Tests:** `test_nor_does_a_clap_over_arrays_that_give_no_elevations` in `tests/site/test_kinds.py`, whose last case is expected to fail, and the test after it.

@@ -8,11 +8,12 @@ from soundfix.model.report import OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
 from tests.support.locate.forest import changed, hear
-from tests.support.open_bugs import open_bug
+from tests.support.open_bugs import open_bug, open_case
 from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
 from tests.support.site.stage import GROVE, Stage, heartbeats, held_until
 
 SPOT_M = (120.0, -350.0)
+FLAT = changed(QUIET, "placements", sensing=Sensing.AZIMUTH)
 
 
 def bang(source_db, shots=slice(0), time_s=60.0, count=30, spot_m=SPOT_M):
@@ -82,19 +83,41 @@ def test_nor_does_a_bang_that_most_arrays_hear_from_above():
     assert "gunshot" not in {line.kind for line in lines_of(reports)[0]}
 
 
-@open_bug("journal/bugs/near-thunder-alerts-at-flat-arrays.md")
-def test_nor_does_a_clap_over_arrays_that_give_no_elevations():
+def heard_by_flat_arrays(height_m):
+    """The reports of a loud bang at some height, which nobody calls a gunshot."""
     reports, places_m = bang(150), GROVE.placements["position_m"]
     on_ground_m, aloft_m = (
-        np.linalg.norm(places_m[reports["array"]] - (*SPOT_M, z_m), axis=1) for z_m in (0, 120)
+        np.linalg.norm(places_m[reports["array"]] - (*SPOT_M, z_m), axis=1) for z_m in (0, height_m)
     )
     for field in ("array_time_s", "received_s"):
         reports[field] += (aloft_m - on_ground_m) / 340
     reports["level_db"] -= 20 * np.log10(aloft_m / on_ground_m)
     reports["doa"][:, 2] = 0
     reports["doa"] /= np.linalg.norm(reports["doa"], axis=1, keepdims=True)
-    flat = changed(QUIET, "placements", sensing=Sensing.AZIMUTH)
-    assert all(line.kind != "gunshot" or line.may_be for line in lines_of(reports, calibration=flat)[0])
+    return reports
+
+
+@pytest.mark.parametrize(
+    ("height_m", "is_late"),
+    [
+        (120, False),
+        (300, False),
+        (300, True),
+        open_case(120, True, reason="journal/bugs/near-thunder-alerts-at-flat-arrays.md"),
+    ],
+)
+def test_nor_does_a_clap_over_arrays_that_give_no_elevations(height_m, is_late):
+    reports = heard_by_flat_arrays(height_m)
+    lines, _ = lines_of(held_until(reports, 100) if is_late else reports, calibration=FLAT, until_s=160)
+    assert all(line.kind != "gunshot" or line.may_be for line in lines)
+
+
+@pytest.mark.parametrize("late_s", [0.0, 0.05, 0.1, 0.2])
+def test_their_shot_is_a_plain_one_even_if_its_nearest_array_is_late(late_s):
+    reports = heard_by_flat_arrays(0)
+    reports["array_time_s"][0] += late_s
+    _, (last,) = lines_of(reports, calibration=FLAT)
+    assert (last.kind, last.may_be) == ("gunshot", None)
 
 
 def test_a_label_that_names_something_else_is_never_overruled():

@@ -129,7 +129,7 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     count, shown, fading = track["count"], event["count"], memory.scratch["now_s"] >= track["fading_s"]
     if not memory.scratch["streaming"] or count < 3:
         return False
-    if _has_changed_kind(memory, track, event, fading):
+    if _has_changed_kind(scene, memory, track, event, fading):
         return True
     # While they are few, the newest reports may be another sound's, and the next will soon say.
     if prompted and not fading and 3 <= shown < count < _FEW:
@@ -152,7 +152,7 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
 
 
 @kernel
-def _has_changed_kind(memory: Memory, track: Record, event: Record, fading: bool) -> bool:
+def _has_changed_kind(scene: Scene, memory: Memory, track: Record, event: Record, fading: bool) -> bool:
     """A sound that proves to be a gunshot is news at once. Any other change awaits most of its reports."""
     was_shot = event["kind"] == GUNSHOT_KIND
     if track["count"] < LEAST_REPORTS or (was_shot and not fading):
@@ -160,7 +160,7 @@ def _has_changed_kind(memory: Memory, track: Record, event: Record, fading: bool
     # Among a few labels, two or three wrong ones are often the commonest for a moment.
     if track["kind"] == GUNSHOT_KIND and track["count"] < _FEW and not fading:
         return False
-    kind = kind_of_track(memory, track, was_shot)
+    kind = kind_of_track(scene.laws, memory, track, was_shot)
     return bool(kind != event["kind"] and (fading or kind == GUNSHOT_KIND))
 
 
@@ -390,7 +390,7 @@ def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     covariance = published_covariance(scene, memory, line) if line["count"] > 2 else no_fix
     event, variance_m2 = at(memory.events, number), covariance[0] + covariance[2]
     is_new = count_listed(memory, line, number) == 0
-    line["kind"] = kind_of_track(memory, line, not is_new and event["kind"] == GUNSHOT_KIND)
+    line["kind"] = kind_of_track(scene.laws, memory, line, not is_new and event["kind"] == GUNSHOT_KIND)
     is_refinement = (
         0 < count_listed(memory, line, number) == event["count"]
         and line["kind"] == event["kind"]

@@ -1,4 +1,4 @@
-"""Decides whether a located bang is a gunshot, from its arrays' labels, levels, ranges and bearings.
+"""Decides whether a located bang is a gunshot, from its arrays' labels, levels, ranges, bearings and onsets.
 
 An array cannot tell a knock nearby from a shot far off, so it calls many real shots `other`. The site knows
 the ranges, and with them the level at the source. The louder that is, the fewer `gunshot` labels are needed.
@@ -10,6 +10,7 @@ import math
 
 import numpy as np
 
+from soundfix.locate.fit.aloft import is_aloft
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import Memory, at
 from soundfix.model.arrays import Floats, Table
@@ -74,6 +75,12 @@ def kind_of_bang(commonest: int, was_shot: bool, reports: Table, ranges_m: Float
 
 
 @kernel
+def needs_ground(commonest: int, kind: int, was_shot: bool) -> bool:
+    """Return whether `kind_of_bang` has newly overruled the labels, which it may not for a bang aloft."""
+    return kind != commonest and not was_shot
+
+
+@kernel
 def _count_levels(reports: Table, ranges_m: Floats, least_db: float) -> tuple[int, int]:
     """Return how many reports give a level at the source, and how many of those are loud and brief."""
     num_levels = num_loud = 0
@@ -113,7 +120,7 @@ def _is_from_a_point(reports: Table, ranges_m: Floats) -> bool:
 
 
 @kernel
-def kind_of_track(memory: Memory, track: Record, was_shot: bool) -> int:
+def kind_of_track(laws: Record, memory: Memory, track: Record, was_shot: bool) -> int:
     """Return `kind_of_bang` for a track or a draft as it stands, though it has not been fitted again."""
     count, source, scratch = track["count"], track["source"], memory.scratch
     num_shots = num_alike = 0
@@ -128,4 +135,13 @@ def kind_of_track(memory: Memory, track: Record, was_shot: bool) -> int:
         heard, reports[k] = at(memory.heard, track["members"][k]), at(memory.reports, track["members"][k])
         x_m, y_m, z_m = heard["x_m"] - source[0], heard["y_m"] - source[1], heard["z_m"] - source[2]
         ranges_m[k] = math.sqrt(x_m * x_m + y_m * y_m + z_m * z_m)
-    return kind_of_bang(commonest, was_shot, reports, ranges_m)
+    kind = kind_of_bang(commonest, was_shot, reports, ranges_m)
+    if not needs_ground(commonest, kind, was_shot):
+        return kind
+    ways, speed_mps = scratch["ways"][:count], track["speed_mps"]
+    for k in range(count):
+        heard, way = at(memory.heard, track["members"][k]), ways[k]
+        way["x_m"], way["y_m"] = heard["x_m"] - source[0], heard["y_m"] - source[1]
+        way["length_m"] = speed_mps * (heard["time_s"] - source[3])
+        way["variance_m2"] = speed_mps**2 * heard["clock_var"] + heard["position_var"]
+    return OTHER_KIND if is_aloft(ways, laws["ground_slope"], scratch["way_sums"]) else kind

@@ -11,6 +11,7 @@ import numpy as np
 
 from soundfix.compiler.simd import WIDTH
 from soundfix.locate.clutter.retriggers import CHAINS
+from soundfix.locate.fit.aloft import SUMS_SHAPE, WAY
 from soundfix.locate.kernels.cache import in_lines
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.scene import FAMILIES, MAX_NEAR
@@ -326,6 +327,8 @@ SCRATCH = np.dtype(
         ("compared", [("range_m", "f8"), ("rows", "f8", (3, 6))], MAX_MEMBERS),  # see fit/compared.py
         ("judged", REPORT, MAX_MEMBERS),  # a track's reports, and their ranges: see fit/kind.py
         ("judged_ranges_m", "f8", MAX_MEMBERS),
+        ("ways", WAY, MAX_MEMBERS),  # this and the next are for fit/aloft.py
+        ("way_sums", "f8", SUMS_SHAPE),
         ("point", "f8", 4),
         ("shot", _SHOT),
         ("front", "f8", 4),
