@@ -29,7 +29,8 @@ MQTT has no sign of a full queue, and the usual limit is only 1,000 messages.
 | Any backlog of 1,000 or more | An operator who had raised the limit would get an alarm after every outage. |
 | **A backlog of a round size, or up to 2% of its leading power of ten more** | Limits are round. About one other backlog in fifty, of those over 100, gives a false alarm. |
 
-It misses a limit that is not round, or is in bytes, and a broker that sends its backlog only after it has answered the subscription.
+Under MQTT 3.1.1 the backlog comes after the subscription is answered, so [its end is found by the stamps](bugs/full-queue-unreported-under-3-1-1.md).
+It misses a limit that is not round, or is in bytes.
 
 ## A node that is cut off
 

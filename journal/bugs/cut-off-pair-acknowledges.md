@@ -1,9 +1,12 @@
-# Two nodes that are cut off together acknowledge uplinks that no replica has (open)
+# Two nodes that were cut off together acknowledged uplinks that no replica had
 
 - **Found by:** An independent test of the connectors on five nodes (by a model).
-- **How it shows:** Two nodes that are no replicas lose the site, but not the broker. For up to 20 s some uplinks go only to them. Those come once the two are back, but are lost if both machines are.
-- **Cause:** A copy on any second disk lets a node acknowledge an uplink at QoS 1, and the two copy to each other.
-- **Why it is open:** Both remedies that were considered, by reading, seemed worse.
-  Withholding until most replicas answer would put every node on its spare connection, at QoS 0, whenever the log has no majority. The broker's queues would then fill, so a break of that connection would lose uplinks which now wait.
-  Withholding until a replica has a copy would leave the same loss for a pair with one replica in it.
-- **Test:** `test_two_nodes_that_reach_no_replica_leave_a_copy_with_the_broker` in `tests/connectors/test_uplink_copies.py`, which is expected to fail.
+- **How it showed:** Two nodes lost the site, but not the broker. For up to 20 s some uplinks went only to them. Those came once the two were back, but were lost if both machines were.
+- **Cause:** A copy on any second disk let a node acknowledge an uplink at QoS 1, and the two copied to each other.
+- **Fix:** A node acknowledges what the log lacks only if it has just reached most of the nodes, or most of the replicas. Otherwise it withholds, as one that is alone already did.
+- **Options that lost:** Asking for most of the replicas would put every node on its spare connection whenever the log has no majority. Asking for a copy on one replica would leave the loss for a pair with a replica in it.
+  Remembering the answer for some seconds would leave the loss for those seconds.
+- **Cost:** None on three nodes, or while the log takes uplinks within 0.1 s. Otherwise each batch of copies is followed by one small request to each node that makes up the majority.
+  A minority that is all that is left of a site now relies on its spare connections, as one node did.
+- **Left:** A webhook has no broker to keep a copy, so its 202 from such a pair still rests on their two disks.
+- **Test:** `test_nodes_that_are_cut_off_together_leave_a_copy_with_the_broker` in `tests/connectors/test_uplink_copies.py`.

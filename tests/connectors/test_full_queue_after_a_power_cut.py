@@ -1,24 +1,20 @@
 """A broker keeps all that it sent into a dead connection, so its full queue has no round count."""
 
-import json
 import time
-from datetime import UTC, datetime
 from unittest.mock import Mock
 
 import pytest
 
-from soundfix.connectors.mqtt_breaks import Breaks, Resent
+from soundfix.connectors.mqtt_backlog import Resent
+from soundfix.connectors.mqtt_breaks import Breaks
 from soundfix.connectors.mqtt_link import Link
-from tests.support.connectors.uplinks import chirpstack, frame, packet
-from tests.support.open_bugs import open_bug
+from tests.support.connectors.uplinks import frame, packet, stamped
 
 FIRST_TRY, RESENT = 0x32, 0x3A
 
 
 def published(first_byte, stamped_s):
-    message = json.loads(chirpstack(frame(1)))
-    message["rxInfo"][0]["nsTime"] = datetime.fromtimestamp(stamped_s, UTC).isoformat()
-    return packet(first_byte, b"\x00\x02up\x00\x01" + json.dumps(message).encode())
+    return packet(first_byte, b"\x00\x02up\x00\x01" + stamped(frame(1), stamped_s).encode())
 
 
 @pytest.mark.parametrize(
@@ -36,17 +32,3 @@ def test_a_queue_was_full_if_only_what_was_sent_in_vain_is_kept(num_resent, num_
         link._read_slice()
     breaks.resumed(True, link.num_kept, Resent.of(link, "chirpstack"))
     assert [cause for *_, cause in breaks.unshared_gaps] == ["overflowed"] * is_loss
-
-
-@open_bug("Only the messages that come before the subscription is granted are counted")
-def test_a_full_queue_is_known_even_if_the_broker_sends_it_twenty_at_a_time():
-    link, breaks = Link(lambda _: None, None), Breaks(None)
-    link.connection_made(Mock())
-    breaks.subscribed("earlier")
-    breaks.ended("earlier", time.monotonic(), is_lasting=True)
-    for number in range(1000):
-        link.data_received(published(FIRST_TRY, time.time() - 2000 + number))
-        link._read_slice()
-        if link.num_kept == 20:
-            breaks.resumed(True, link.num_kept, Resent.of(link, "chirpstack"))
-    assert [cause for *_, cause in breaks.unshared_gaps] == ["overflowed"]

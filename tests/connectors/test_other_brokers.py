@@ -6,6 +6,7 @@ import math
 import socket
 import socketserver
 import threading
+import time
 
 import paho.mqtt.publish
 import pytest
@@ -21,6 +22,7 @@ from tests.support.connectors.uplinks import (
     frame,
     metric,
     refuse,
+    stamped,
     stored,
     things_stack,
     until_connected,
@@ -123,6 +125,33 @@ def test_what_the_broker_did_not_keep_for_a_stopped_site_is_a_problem(
         wait_for(lambda: any(each.gaps_s for each in shared(node)))
         found = [each["title"].encode() for each in node.ask("GET", "/v1/problems").json["problems"]]
     assert [words in each for each in found if LOST in each] == [True] * bool(words)
+
+
+@pytest.mark.parametrize(("limit", "is_loss"), [(200, True), (1000, False)])
+def test_a_full_queue_is_known_even_if_the_broker_sends_it_twenty_at_a_time(broker, tmp_path, limit, is_loss):
+    """Under MQTT 3.1.1 it answers the subscription after the first twenty."""
+
+    def publish_stamped(seqs):
+        messages = [(TOPIC, stamped(frame(seq), began_s + seq), 1) for seq in seqs]
+        paho.mqtt.publish.multiple(messages, hostname="127.0.0.1", port=broker.port)
+
+    broker.stop()
+    broker.start(f"allow_anonymous true\nmax_queued_messages {limit}")
+    with contextlib.closing(Quirky(broker.port, "refuses 5")) as quirky:
+        given, began_s = [replace(broker.settings("chirpstack"), port=quirky.port)], time.time() - 350
+        with Node(tmp_path, brokers=given) as node:
+            until_connected(node)
+            wait_for(lambda: shared(node))
+            publish_stamped([0])
+            wait_for(lambda: stored(node))
+        publish_stamped(range(1, 350))
+        with Node(tmp_path, brokers=given) as node:
+            wait_for(lambda: len(stored(node)) > min(limit, 349))
+            publish_stamped([350])
+            wait_for(lambda: any(each["time"] == 1.8e9 + 350 for each in stored(node)))
+            breaks = node.radios._subscriptions[0].breaks
+            wait_for(lambda: any(each.gaps_s for each in shared(node)) and not breaks.unshared_gaps)
+            assert (len(stored(node)) < 351, LOST in problems(node)) == (is_loss, is_loss)
 
 
 def test_a_session_that_the_broker_loses_while_the_node_runs_is_a_problem(broker, tmp_path):

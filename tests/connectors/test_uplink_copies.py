@@ -20,7 +20,6 @@ from soundfix.store.uplink_file import Uplink, UplinkFile
 from soundfix.web.radios import _Waiter
 from tests.support.cluster.logs import within_deadline
 from tests.support.connectors.uplinks import frame
-from tests.support.open_bugs import open_bug
 
 
 class Network:
@@ -123,13 +122,30 @@ def test_an_uplink_that_got_too_few_copies_gets_more_as_nodes_return(tmp_path, m
     check(tmp_path, 5, test)
 
 
-@open_bug("journal/bugs/cut-off-pair-acknowledges.md")
-def test_two_nodes_that_reach_no_replica_leave_a_copy_with_the_broker(tmp_path):
+@pytest.mark.parametrize(
+    ("count", "num_replicas", "down", "may_forget"),
+    [
+        (5, 3, "n1 n2 n3", False),
+        (5, 3, "n2 n3 n5", False),
+        (5, 5, "n1 n2 n3", False),
+        (5, 3, "n1 n2", True),
+        (5, 3, "n2 n5", True),
+        (8, 3, "n3 n5 n6 n7 n8", True),
+    ],
+)
+def test_nodes_that_are_cut_off_together_leave_a_copy_with_the_broker(
+    tmp_path, monkeypatch, count, num_replicas, down, may_forget
+):
     async def test(network, uplink):
-        network.down, uplinks = {"n1", "n2", "n3"}, network.uplinks["n4"]
+        uplinks = network.uplinks["n4"]
         uplinks.hold.has_peers = True
-        held = uplinks.take(Arrival(uplink, time.monotonic()), Sender())
-        await uplinks.hold.until(lambda: held.safe and not uplinks.hold.uncopied)
-        assert not uplinks.hold.needs_no_copy(held), "the broker is told that it may forget the uplink"
+        # The first uplink shows who is in reach before the cut, which must count for nothing after it.
+        for each, cut_off in ((uplink._replace(array="a2"), ""), (uplink, down)):
+            network.down, held = set(cut_off.split()), uplinks.take(Arrival(each, time.monotonic()), Sender())
+            await uplinks.hold.until(lambda: held.safe and not uplinks.hold.uncopied)  # noqa: B023
+        assert uplinks.hold.needs_no_copy(held) == may_forget
+        network.down = set()
+        await uplinks.hold.until(lambda: uplinks.hold.needs_no_copy(held))
 
-    check(tmp_path, 5, test, num_replicas=3)
+    monkeypatch.setattr(holders, "_LOOK_AGAIN_S", 0.1)
+    check(tmp_path, count, test, num_replicas)

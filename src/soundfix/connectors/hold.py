@@ -82,6 +82,8 @@ class Hold:
         """Those that are on this disk, and not known to be on another node's. The oldest is first."""
         self.is_alone = True
         """Whether no other node takes copies."""
+        self.is_in_minority = False
+        """Whether the nodes that take its copies are cut off with it, and so may be lost with it."""
         self.has_peers = False
         """Whether the site has other nodes, in reach or not."""
         self._file, self._file_is_read = UplinkFile(folder / HOLD_FILE), False
@@ -165,8 +167,9 @@ class Hold:
         return held.safe and (self.is_alone or held not in self.uncopied)
 
     def needs_no_copy(self, held: Held) -> bool:
-        """Return whether an uplink is on a second disk, or the site has no second."""
-        return held.safe and not (self.has_peers and held in self.uncopied)
+        """Return whether an uplink would outlast any cut-off nodes that have it, or the site has only one."""
+        is_exposed = held in self.uncopied or (self.is_in_minority and not held.settled)
+        return held.safe and not (self.has_peers and is_exposed)
 
     def note_copies(self, copied: Iterable[Held], *, is_alone: bool) -> None:
         """Take note of what other nodes' disks now have, and of whether any is in reach."""

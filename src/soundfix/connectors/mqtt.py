@@ -5,7 +5,7 @@ is dead or paused swallows its share, so there is one more group than the failur
 
 A message at QoS 1 is acknowledged only once it is in the log or on the node's disk, so the broker sends it
 again to a node that stopped first. Acknowledgements go in the order of the messages, as MQTT demands. A node
-that reaches none of its site's others withholds them, so that the broker's is the second copy.
+that reaches only a minority of its site withholds them, so that the broker's copy outlasts that minority.
 
 A connection that falls silent may be stalled, and then TCP still brings its uplinks, or it may be dead. So it
 is kept for minutes, and meanwhile a spare connection takes the new uplinks. It does so too while
@@ -38,7 +38,8 @@ from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.access import client_tls, renewable_secret
 from soundfix.connectors.envelopes import Opened, read_uplink
 from soundfix.connectors.hold import Held
-from soundfix.connectors.mqtt_breaks import Breaks, Resent
+from soundfix.connectors.mqtt_backlog import Backlog, Resent
+from soundfix.connectors.mqtt_breaks import Breaks
 from soundfix.connectors.mqtt_link import (
     BrokerError,
     Link,
@@ -71,13 +72,14 @@ _COMPLAIN_EVERY_S = 300.0
 # The most that MQTT 5 allows. With a broker's usual 20, the wait for the disk would overflow its queue.
 _MAX_UNACKNOWLEDGED = 65_535
 _DRAINED_S = 2.0  # A session is empty once its broker has answered a ping, and sent nothing for this long.
+_BACKLOG_S = 1800.0  # By then a broker has sent all that it kept, and a live uplink after it.
 _FULL_RETRY_S = 0.2
 _CONNECT_S = 10.0
 _SLICE_MESSAGES = 100  # About 2 ms of work, after which the node's other work has its turn.
 _FEW_NODES = 3  # With no more, one node would take every uplink in any case, so by default all do.
 _ONE_DISK = (
-    "a node that reached no other had to acknowledge uplinks from its one disk, since the broker refused its "
-    "second connection: allow the client ids that end in `.spare`"
+    "a node that was cut off had to acknowledge uplinks from its one disk, or those of a minority, since the "
+    "broker refused its second connection: allow the client ids that end in `.spare`"
 )
 
 _logger = logging.getLogger(__name__)
@@ -206,6 +208,9 @@ class Subscription:
                     self._owed.append((held, message))
                     message.link.window.note_message(time.monotonic())
                     self._is_owing.set()
+                    backlog = self._connection.backlog
+                    if backlog and backlog.link is message.link and backlog.follows_full_queue(message):
+                        self.breaks.overflowed()
                 if not (count := (count + 1) % _SLICE_MESSAGES):
                     await asyncio.sleep(0)
 
@@ -291,6 +296,8 @@ class _Connection:
         # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
         self.is_lasting = settings.server == "chirpstack"
         self.breaks = Breaks(self._group, can_have_qos_1=self.is_lasting)
+        self.backlog: Backlog | None = None
+        """That of the lasting connection, while it may still be coming."""
         self._settings, self._receive, self._resolver = settings, receive, Resolver()
         self._identifier = self.session.client_id(node)
         self._connected = connected
@@ -377,6 +384,8 @@ class _Connection:
     ) -> AsyncIterator[tuple[Link, Terms]]:
         (host, port), tls = self.session.address, self._tls() if self._tls else None
         link = Link(self._receive, _MAX_UNACKNOWLEDGED if is_5 else None)
+        if identifier == self._identifier and lasting:
+            self.backlog = Backlog(link, self._settings.server)
         password = self._password() if self._password else None
         async with contextlib.AsyncExitStack() as reaching, contextlib.AsyncExitStack() as stack:
             async with asyncio.timeout(_CONNECT_S):
@@ -432,8 +441,10 @@ class _Connection:
         raise BrokerError(f"it refuses the topic {chosen}")
 
     async def _watch(self, link: Link, terms: Terms, is_spare: bool) -> None:
-        is_working = True
+        is_working, began_s = True, time.monotonic()
         while not is_spare or time.monotonic() < self._spare_until_s:
+            if not is_spare and time.monotonic() > began_s + _BACKLOG_S:
+                self.backlog = None
             # A node that stayed in an earlier group would be in two.
             if self.is_lasting and is_working and not is_spare and (others := self._filters - self._tidied):
                 async with asyncio.timeout(_SUBSCRIBE_S):

@@ -5,28 +5,20 @@ room in that session's queue. One node's break loses nothing while another takes
 node shares its breaks through the log, where they are compared.
 """
 
-import contextlib
 import math
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
-from soundfix.cluster.files.settings import RadioServer
 from soundfix.cluster.service import Service
-from soundfix.connectors.envelopes import Opened, read_uplink
-from soundfix.connectors.mqtt_link import Link
-from soundfix.model.errors import InputError
+from soundfix.connectors.mqtt_backlog import Resent, is_round
 
 _PREFIX = "mqtt-breaks/"
 _SHOWN_S = 3600.0  # A loss is a problem for this long, as a device's is.
 _COVERED_S = 15.0  # By then a node that is down has been taken out of its group.
 _MOST_KEPT = 32
-_LEAST_QUEUE = 100  # Mosquitto 1 kept so many messages for a session by default. Most brokers keep 1,000.
-_QUEUE_SLACK = 0.02  # Some live uplinks come with those that were kept.
-# Uplinks have stopped if none has come in so many of their usual gaps, and for so long.
-_SILENT_GAPS, _LEAST_SILENCE_S = 20, 3.0
 
 _Span = tuple[float, float]
 Cause = Literal["qos_0", "forgotten", "overflowed", "emptied"]
@@ -50,33 +42,6 @@ class _Shared(msgspec.Struct, frozen=True):
         return node if self.group is None else self.group
 
 
-class Resent(NamedTuple):
-    """The messages that a broker had sent into a dead connection, as after a power cut, and sends again."""
-
-    num_messages: int
-    stamps_s: list[float]
-    """The radio server's times of the first and the last, if they have any."""
-
-    @classmethod
-    def of(cls, link: Link, server: RadioServer) -> "Resent":
-        stamps_s = []
-        for payload in link.resent_payloads:
-            with contextlib.suppress(InputError):
-                if isinstance(found := read_uplink(server, payload), Opened) and found.stamped_s is not None:
-                    stamps_s.append(found.stamped_s)
-        return cls(link.num_resent, stamps_s)
-
-    def fills_queue(self, num_kept: int) -> bool:
-        """A broker keeps these past its limit, and then nothing else. So they end early, and none follows."""
-        if self.num_messages < _LEAST_QUEUE or num_kept > (1 + _QUEUE_SLACK) * self.num_messages:
-            return False
-        if len(self.stamps_s) < 2:
-            return True
-        first_s, last_s = self.stamps_s
-        usual_gap_s = (last_s - first_s) / self.num_messages
-        return abs(time.time() - last_s) > max(_SILENT_GAPS * usual_gap_s, _LEAST_SILENCE_S)
-
-
 class Breaks:
     """The spans in which one node had no subscription to one broker. Its times are the monotonic clock's."""
 
@@ -93,6 +58,8 @@ class Breaks:
         self._first_cause: Cause = "qos_0"
         self._stopped_s: float | None = None
         self._was_emptied = False
+        self._away: _Span | None = None
+        """When the lasting session last had no connection, if that is not known to have lost anything."""
 
     def note_stop(self, stopped_s: float, *, was_emptied: bool) -> None:
         """By its disk, the node's last run ended at about this time. Only the first call counts."""
@@ -107,19 +74,33 @@ class Breaks:
             return
         stopped_s, self._stopped_s = self._stopped_s or math.inf, math.inf
         if stopped_s < self._first_s:
-            self._add_gap(stopped_s, self._first_s, "emptied" if self._was_emptied else self._first_cause)
+            cause = "emptied" if self._was_emptied else self._first_cause
+            self._add_gap(stopped_s, self._first_s, cause)
+            if cause == "qos_0" and self._session_left_s is None:
+                self._away = stopped_s, self._first_s
             # In a group, the broker has long since given a stopped node's share to the others.
             if self.group is None:
                 self._add(stopped_s, self._first_s)
 
     def resumed(self, has_session: bool, num_kept: int, resent: Resent | None = None) -> None:
         """The lasting session is subscribed, and the broker has first sent so many messages."""
-        is_full = _fills_queue(num_kept) or (resent is not None and resent.fills_queue(num_kept))
+        is_full = is_round(num_kept) or (resent is not None and resent.fills_queue(num_kept))
         cause: Cause = "overflowed" if is_full else "qos_0" if has_session else "forgotten"
         if self._session_left_s is None:
             self._first_cause = cause
         elif cause != "qos_0":
+            self._away = None
             self._add_gap(self._session_left_s, time.monotonic(), cause)
+        else:
+            self._away = self._session_left_s, time.monotonic()
+
+    def overflowed(self) -> None:
+        """The messages that have come since `resumed` show that the session's queue was full after all."""
+        if self._away:
+            self._add_gap(*self._away, "overflowed")
+        elif self._session_left_s is None and self._first_cause == "qos_0":
+            self._first_cause = "overflowed"
+        self._away = None
 
     def subscribed(self, link: object) -> None:
         """A connection has begun to bring uplinks."""
@@ -144,14 +125,6 @@ class Breaks:
 
     def _add_gap(self, start_s: float, end_s: float, cause: Cause) -> None:
         self.unshared_gaps = [*self.unshared_gaps, (start_s, end_s, cause)][-_MOST_KEPT:]
-
-
-def _fills_queue(count: int) -> bool:
-    """No broker says that it has dropped messages, or where its limit is. But limits are round numbers."""
-    if count < _LEAST_QUEUE:
-        return False
-    beyond = count % 10 ** (len(str(count)) - 1)
-    return bool(beyond <= _QUEUE_SLACK * 10 ** (len(str(count)) - 1))
 
 
 def note_stops(service: Service, by_broker: Mapping[str, Breaks]) -> None:

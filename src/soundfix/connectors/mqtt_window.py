@@ -1,6 +1,6 @@
 """Finds out how many messages a broker will send a connection without acknowledgements: its *window*.
 
-A node that reaches no other withholds acknowledgements, so that the broker keeps a second copy. But once the
+A node that is cut off withholds acknowledgements, so that the broker keeps a further copy. But once the
 window is full the broker sends nothing more, and soon drops what its queue cannot hold. No broker says how
 large its window is, and a full one looks like a quiet forest. So after an unusual silence the node
 acknowledges one message. If another comes at once, the broker may have been waiting for room. Or that may be

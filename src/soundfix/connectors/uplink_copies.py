@@ -40,7 +40,7 @@ async def exchange_uplinks(uplinks: Uplinks, holders: Holders) -> None:
 
 
 async def _keep_sending(hold: Hold, holders: Holders) -> NoReturn:
-    short: dict[frozenset[str], list[Held]] = {}  # These have too few copies, and go by who holds those.
+    short: dict[frozenset[str], list[Held]] = {}  # These may need more copies, and go by who has one.
     try:
         while True:
             if not hold.uncopied:
@@ -53,10 +53,11 @@ async def _keep_sending(hold: Hold, holders: Holders) -> NoReturn:
             if not (sent := batch or _one_of(short)):
                 continue
             names = await holders.send(_encode(sent))
+            hold.is_in_minority = not (names and await holders.reaches_majority())
             hold.note_copies(batch if names else [], is_alone=not names)
             if not names:
                 await asyncio.sleep(_RETRY_S)
-            elif batch and len(names) < holders.num_wanted:
+            elif batch and (len(names) < holders.num_wanted or hold.is_in_minority):
                 short.setdefault(names, []).extend(batch)
             for earlier in [each for each in short if names - each]:
                 hold.uncopied = dict.fromkeys(_unsettled(short.pop(earlier))) | hold.uncopied

@@ -6,6 +6,7 @@ import json
 import shutil
 import socket
 import subprocess
+from datetime import UTC, datetime
 
 import paho.mqtt.publish
 import pytest
@@ -32,6 +33,13 @@ def chirpstack(data, port=83, at="2027-01-05T12:00:00+00:00"):
     device = {"applicationId": "7f3c", "deviceName": "oak", "devEui": EUI.lower(), "tags": {}}
     radio = {"deduplicationId": at, "time": at, "fCnt": 7, "rxInfo": [{"gatewayId": at, "rssi": -57}]}
     return json.dumps({"deviceInfo": device, "fPort": port, "data": base64.b64encode(data).decode(), **radio})
+
+
+def stamped(data, stamped_s):
+    """A message of ChirpStack's that says when the server got it."""
+    message = json.loads(chirpstack(data))
+    message["rxInfo"][0]["nsTime"] = datetime.fromtimestamp(stamped_s, UTC).isoformat()
+    return json.dumps(message)
 
 
 def things_stack(data, at="2027-01-05T18:00:00Z"):
