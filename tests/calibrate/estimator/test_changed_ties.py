@@ -10,7 +10,6 @@ from soundfix.model.tie import Tie
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.tied_map import ALL, assert_located
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
-from tests.support.open_bugs import open_bug
 
 
 def taught():
@@ -93,21 +92,37 @@ def test_an_old_place_outlasts_its_tie_though_its_sounds_are_no_longer_kept():
     assert_same_places(give(woods, ties["new"], restarts=True), before)
 
 
-@open_bug("with no array left in place, a real move looks like a wrong first survey")
-def test_the_past_of_a_site_that_was_moved_whole_outlasts_its_old_ties():
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_past_of_a_site_that_was_moved_whole_outlasts_its_old_ties(restarts):
     woods, ties = really_moved(NUM_ARRAYS)
-    give(woods, [msgspec.structs.replace(tie, moved=True) for tie in ties["new"]])
+    give(woods, [msgspec.structs.replace(tie, moved=True) for tie in ties["new"]], restarts)
+    assert_located(woods.volley(2), 60)
     firsts = woods.last.placements[woods.last.placements["from_s"] < START_S]
     now_m = woods.last.placements["position_m"][woods.last.arrays["placement"][firsts["array"]]]
     assert (abs(now_m - firsts["position_m"])[:, 0] > 100).all()
 
 
-@open_bug("ties that return after none begin a map with nothing learned, and old reports are not read again")
 def test_what_sounds_taught_outlasts_clearing_the_ties_and_undoing_that():
     woods = taught().wait(72 * HOUR_S, 2 * HOUR_S)
     right = woods.ties
     assert len(give(woods, right, restarts=True).last.kept_sounds) == 3
     assert len(give(give(woods, []), right).last.kept_sounds) == 3
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_so_do_the_places_of_arrays_that_sounds_had_found_moved(restarts):
+    woods, ties = really_moved(1)
+    before = give(woods, ties["old"]).wait(72 * HOUR_S, 2 * HOUR_S).last.placements
+    assert_same_places(give(give(woods, [], restarts), ties["old"], restarts), before)
+    assert_located(woods.volley(2), 30)
+
+
+@pytest.mark.parametrize("count", [NUM_ARRAYS, 5])
+def test_but_not_the_places_that_only_the_cleared_ties_gave(count):
+    woods = taught()
+    right, wrong = woods.ties, fixes(woods, range(count), 700j)
+    give(woods, right + [msgspec.structs.replace(tie, moved=True) for tie in wrong])
+    assert_always_at_their_places(give(give(woods, []), right))
 
 
 @pytest.mark.parametrize("restarts", [False, True])

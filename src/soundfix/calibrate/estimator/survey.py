@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from itertools import compress
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -18,6 +19,7 @@ from soundfix.calibrate.estimator.belief import (
 )
 from soundfix.calibrate.estimator.laws import wrapped
 from soundfix.calibrate.estimator.prediction import angles_of
+from soundfix.calibrate.estimator.retying import former_origin, keep_what_fits
 from soundfix.calibrate.estimator.withdrawn import absorbing, take_back_move, unproven
 from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.calibrate.options import CalibratorOptions
@@ -173,6 +175,8 @@ class Survey:
         """Begin a new frame, with nothing learned, if the origin or most first placements have moved."""
         before = self.frames[0].origin_lat_lon if self.frames else None
         origin = origin_of([stay.tie for stay in self.stays], before)
+        if self.frames and not before and self._retie(belief, arrays, origin):
+            return False
         belief.ties, self.regions = _placements_at(self.stays, origin)
         ties, firsts = belief.ties, belief.placements[belief.placements["from_s"] == -np.inf]
         is_known = [
@@ -186,6 +190,18 @@ class Survey:
             return False
         self._begin_frame(origin)
         belief.placements, belief.sounds, self._used = belief.placements[:0], [], set()
+        return True
+
+    def _retie(self, belief: Belief, arrays: Ints, near: tuple[float, float]) -> bool:
+        """Put a map that had no ties back on the Earth as it is. Return whether the ties allowed that."""
+        origin = former_origin(belief.placements, self.stays, arrays, near)
+        belief.ties, self.regions = _placements_at(self.stays, origin)
+        belief.ties["array"] = arrays
+        if (is_taken := keep_what_fits(belief, belief.ties, _is_at)) is None:
+            return False
+        self._begin_frame(origin)
+        taken = compress(zip(arrays.tolist(), self.stays, strict=True), is_taken.tolist())
+        self._used = {(array, stay.tie.lat, stay.tie.lon) for array, stay in taken}
         return True
 
 

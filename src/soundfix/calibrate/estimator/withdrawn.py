@@ -21,7 +21,7 @@ _WITNESSES = 3  # So many arrays of known place fix a sound without the help of 
 _PROVING_SOUNDS = 2  # An array with a heading and a lag of its own may fit one sound from a wrong place.
 _PROVING_SIGMAS = 3.0  # Its reports alone must tell its place from its tie's by so much.
 
-_IsAt = Callable[[Table, Table], Mask]
+IsAt = Callable[[Table, Table], Mask]
 
 
 def absorbing(old: Sequence[Stay], new: Sequence[Stay]) -> set[Stay]:
@@ -32,11 +32,16 @@ def absorbing(old: Sequence[Stay], new: Sequence[Stay]) -> set[Stay]:
     return {
         stay
         for stay in new
-        if any(stay.from_s < each < stay.until_s for each in moves_s.get(stay.tie.array, ()))
+        if any(_vouched_from_s(stay) < each < stay.until_s for each in moves_s.get(stay.tie.array, ()))
     }
 
 
-def unproven(belief: Belief, ties: Table, old_ties: dict[int, Table], is_at: _IsAt) -> list[int]:
+def _vouched_from_s(stay: Stay) -> float:
+    """A tie that says `moved` says that its array was elsewhere before, though no tie now tells where."""
+    return max(stay.from_s, stay.tie.time) if stay.tie.moved and stay.tie.time is not None else stay.from_s
+
+
+def unproven(belief: Belief, ties: Table, old_ties: dict[int, Table], is_at: IsAt) -> list[int]:
     """Return those keys of `old_ties`, which are rows of `ties`, whose moves sounds do not bear out."""
     own, doubted = belief.placements, dict[int, Ints]()
     rows, tie_rows = equal_pairs(own["array"], ties["array"])
@@ -73,14 +78,14 @@ def _outlast_their_sounds(belief: Belief, placements: Table) -> Mask:
     return np.asarray(is_near.any(axis=1) & ~(is_near & is_earlier).any(axis=1))
 
 
-def _within(own: Table, tie: Table, old_ties: Table, is_at: _IsAt) -> tuple[Ints, Mask]:
+def _within(own: Table, tie: Table, old_ties: Table, is_at: IsAt) -> tuple[Ints, Mask]:
     """Return an array's placements within a tie's span, and which are at its other, old ties."""
     array, from_s, until_s = tie[["array", "from_s", "until_s"]].item()
     rows = np.flatnonzero((own["array"] == array) & (own["until_s"] > from_s) & (own["from_s"] < until_s))
     return rows, np.array([is_at(own[[row]], old_ties).any() for row in rows], bool) & ~is_at(own[rows], tie)
 
 
-def take_back_move(belief: Belief, tie: Table, old_ties: Table, is_at: _IsAt) -> float:
+def take_back_move(belief: Belief, tie: Table, old_ties: Table, is_at: IsAt) -> float:
     """Within a tie's span, end its array's placements at its other, old ties. Return from when that is."""
     own, (array, from_s, until_s) = belief.placements, tie[["array", "from_s", "until_s"]].item()
     rows, is_wrong = _within(own, tie, old_ties, is_at)

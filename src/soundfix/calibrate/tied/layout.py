@@ -19,6 +19,8 @@ from soundfix.model.tie import Tie
 
 FEWEST_ARRAYS = 3
 """Fewer locate nothing."""
+ORIGIN_DECIMALS = 2
+"""A frame's origin is rounded to so many, in degrees."""
 
 _ASTRAY = "it is over 10 km from the rest of the survey"
 _REPLACED = "a later line puts this array somewhere else at the same time"
@@ -96,7 +98,8 @@ def _are_astray(ties: Sequence[Tie]) -> Mask:
 def origin_of(ties: Sequence[Tie], before: tuple[float, float] | None) -> tuple[float, float]:
     """Return a point amid the ties, rounded so that it is no array's place."""
     lat, lon = (
-        round(sorted(each)[len(ties) // 2], 2) for each in zip(*[(t.lat, t.lon) for t in ties], strict=True)
+        round(sorted(each)[len(ties) // 2], ORIGIN_DECIMALS)
+        for each in zip(*[(t.lat, t.lon) for t in ties], strict=True)
     )
     return before if before and math.hypot(*earth.projection(before)(lon, lat)) < _SAME_SITE_M else (lat, lon)
 
