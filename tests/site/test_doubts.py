@@ -223,6 +223,22 @@ def test_a_rock_face_s_echo_that_more_arrays_hear_than_its_shot_may_be_an_echo()
     assert [(line.may_be, line.may_repeat) for line in lines] == [(None, None), ("echo", True)]
 
 
+@pytest.mark.parametrize(("after_s", "is_echo"), [(0.0, True), (-4.0, False)], ids=["echo", "far gun"])
+def test_a_far_cliff_s_echo_joins_the_incident_of_its_shot(after_s, is_echo):
+    shot, far = hear(GROVE, 600.0, 50.0, 60.0, 9), hear(GROVE, 3000.0, 50.0, 60.0 + after_s, 20)
+    far["array_time_s"] += np.random.default_rng(0).normal(0, 0.02, len(far))
+    far["kind"][1:12:3] = OTHER_KIND
+    stage = played(shot, far, calibration=QUIET)
+    (first,), (second,) = stage.standing(), stage.standing("delayed")
+    assert first.may_be is None
+    assert (second.incident == first.incident, second.may_be == "echo") == (is_echo, is_echo)
+
+
+def test_a_located_image_s_moment_may_be_as_far_out_as_its_ellipse_allows():
+    shot, echo = hear(GROVE, 600.0, 50.0, 60.0, 9), hear(GROVE, 4200.0, 50.0, 60.7, 20)
+    assert doubts(played(shot, echo, calibration=QUIET)) == [None, "echo"]
+
+
 def test_two_guns_that_fire_together_among_their_own_arrays_are_not_doubted():
     guns = (hear(GROVE, x_m, 50.0, 60.0, 9) for x_m in (-500.0, 500.0))
     assert doubts(played(*guns, calibration=QUIET)) == [None, None]

@@ -11,8 +11,9 @@ import numpy as np
 
 from soundfix.feed.history import Revision
 from soundfix.model.arrays import Floats, Table
-from soundfix.model.location import MayBe
+from soundfix.model.location import Location, MayBe
 from soundfix.site.bursts.dissent import point_alike
+from soundfix.site.bursts.images import is_echo_of
 from soundfix.site.bursts.live import LONGEST_WAY_S
 from soundfix.site.bursts.origins import Origin, far_lat_lon, origin_of
 from soundfix.site.bursts.search import Burst
@@ -22,7 +23,7 @@ from soundfix.site.feed.anchors import are_anchored
 from soundfix.site.feed.earshot import EARSHOT_M
 from soundfix.site.feed.feed_writer import Box, FeedWriter, Unlocated
 from soundfix.site.feed.grouping import LONGEST_GAP_S
-from soundfix.site.feed.places import SAW
+from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
 from soundfix.site.health.lost_sounds import mapped
 from soundfix.site.health.regions import UNPLACED
@@ -35,6 +36,8 @@ _LONE_REACH_M = 1100.0  # to the source from a place that may be of the farthest
 _RANGE_DOUBT = 0.75  # the share of its distance from the first hearers by which a far source may be misplaced
 _GRID_DEG = 0.005  # an area is rounded outward to this, about 550 m, so that it gives away no array
 _SAME_INCIDENT_S = 30.0
+_LONGEST_ECHO_S = 9.0  # An echo that has gone 3 km is too faint for most detectors.
+_MOST_ECHOING = 8  # Among more sounds in that time, a far gun would often fit some image by chance.
 _MOST_AT_ONCE = 10  # new events; after these, one more for each of the next
 _EVENT_GAP_S = 60.0
 _BACKLOG_AT_ONCE = 5  # A backlog's sounds wait their turn, and leave the rest of those to live ones.
@@ -105,6 +108,10 @@ class Announcer:
         earlier = (event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids]))
         event = next((each for each in earlier if is_unplaced(each) and each.location.kind == kind), None)
         line = event.location if event and self._reads_all(event) else None
+        shot = self._echoed_shot(burst, free, epoch) if kind == SHOT and not incident else None
+        # If a line has an incident of its own, a few more of its reports that fit an image prove nothing.
+        if shot and (not line or line.incident == shot.incident):
+            incident, may_be, may_repeat = shot.incident, MayBe.ECHO, True
         if event and line and line.time is not None and abs(time_s - line.time) < LONGEST_WAY_S:
             if more := _anchored_ids(free, line.time, epoch):
                 more, area = sorted([*event.report_ids, *more]), line.region_bbox or area
@@ -135,6 +142,13 @@ class Announcer:
                 if alike.mean() > 1 / 2:
                     return event.location.incident
         return None
+
+    def _echoed_shot(self, burst: Burst, free: Table, epoch: Epoch) -> Location | None:
+        """Return a located shot whose echo from a cliff these reports may be."""
+        events = self._published.between(burst.heard_s - _LONGEST_ECHO_S, burst.heard_s)
+        lines = (each.location for each in events if len(events) <= _MOST_ECHOING)
+        shots = (each for each in lines if each.ellipse and each.kind == SHOT and each.may_be != MayBe.ECHO)
+        return next((each for each in shots if is_echo_of(each, free, epoch)), None)
 
     def _reads_all(self, event: Revision) -> bool:
         """A neighbour's event may list arrays beyond this part's margin, of which it may not write."""

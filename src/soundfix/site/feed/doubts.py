@@ -28,6 +28,7 @@ VAGUE_M = 500.0
 """On a quiet site, a noise's strays now and then fit a place, but seldom with a shorter semi-major."""
 _FEW_VAGUE_REPORTS = 8  # So many can be the first drops of a shower, before anything else shows it.
 _SAME_MOMENT_S = 0.5  # On vague clocks, the fits of a sound and of its image are within this time.
+_VAGUEST_MOMENT_S, _SPEED_MPS = 1.5, 340.0
 _MOST_AT_ONCE = 8  # Among more sounds than this in some seconds, two are often of one moment by chance.
 _LEAST_DETOUR_M = 30.0  # A detector is still deaf for an echo that has gone less far out of its way.
 _BEHIND_SHARE = 0.8  # The rest of an image's reports may be strangers.
@@ -49,6 +50,13 @@ class Later(NamedTuple):
 def is_weak(bang: Proposal) -> bool:
     """Return whether its reports may well have met by chance."""
     return bool(bang.fix and len(bang.report_ids) <= _FEW_REPORTS and bang.fix.log_odds < _WEAK_ODDS)
+
+
+def _are_together(one: Location, other: Location) -> bool:
+    """Return whether two located bangs may be of one moment. A far one's time is as vague as its range."""
+    major_m = max(each.ellipse.semi_major_m for each in (one, other) if each.ellipse)
+    slack_s = min(max(major_m / _SPEED_MPS, _SAME_MOMENT_S), _VAGUEST_MOMENT_S)
+    return abs((one.time or 0.0) - (other.time or 0.0)) < slack_s
 
 
 class Doubts:
@@ -196,8 +204,7 @@ class Doubts:
         for other in others if len(others) <= _MOST_AT_ONCE else ():
             shot = other.location
             is_alike = shot.ellipse and (shot.kind, shot.frame, shot.sort) == (SHOT, line.frame, None)
-            is_together = shot.event != line.event and abs((shot.time or 0.0) - time_s) < _SAME_MOMENT_S
-            if is_alike and is_together and not agree(shot, line):
+            if is_alike and shot.event != line.event and _are_together(shot, line) and not agree(shot, line):
                 if self._lies_behind(new, shot, solved):
                     return MayBe.ECHO
                 if self._labels.is_home(other) and self._lies_behind(other, line, solved):
