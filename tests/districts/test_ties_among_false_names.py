@@ -11,16 +11,13 @@ from tests.support.calibrate.woods import ORIGIN, lat_lon
 from tests.support.districts.cutting_by_places import map_of
 from tests.support.districts.large_sites import Park
 from tests.support.locate.forest import START_S, numbered
-from tests.support.open_bugs import open_case
 from tests.support.site.stage import heartbeats
 
 PLACES = np.array([275 * complex(column, row) for column in range(8) for row in range(4)])
 NUM_MAPPED = 16
 
 
-@pytest.mark.parametrize(
-    "num_false", [3900, open_case(4100, reason="Ties count only if most of the homeless names have one.")]
-)
+@pytest.mark.parametrize("num_false", [3900, 4100])
 def test_newly_tied_arrays_are_given_to_a_calibrator(num_false):
     true, names = range(len(PLACES)), range(len(PLACES) + num_false)
     reports = numbered(heartbeats([1.0, 2.0], names), heartbeats(np.arange(10.0, 300.0, 10.0), true))

@@ -49,6 +49,7 @@ _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, an
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
 _FRESH_TIE_S = 3 * 86_400.0  # A crew that has moved an array may take so long to bring its tie in.
+_STEADY_SHARE = 0.1  # A real array delivers at least this share as often as the typical one with a place.
 _UNSHARED_SHARE = 0.05  # The planner's own process adds this share to the work of a screen's jobs.
 _ARRAYS_A_FREE_CORE = 6500  # Half of the advised cores are free for a screen before there is a map.
 _USUAL = DistrictOptions()
@@ -197,10 +198,14 @@ class SitePlanner:
         """Return the map's points, with ties for those that it lacks, and fresh ones for those in doubt.
 
         Scattered ties would make districts of arrays that share no sounds. So ties count only if most arrays
-        then have a place, either of the site or of those that await a home.
+        then have a place, either of the site or of those that await a home. False names may outnumber the
+        arrays, so it is also enough that most of those which keep reporting have one.
         """
         tied_m, age_s = self._tied.at(now_s)
         is_retied = ~in_use & (spaces(mapped_m) == 0) & (age_s >= 0) & (age_s < _FRESH_TIE_S)
         points_m = np.where((is_retied | ~are_known(mapped_m))[:, None], tied_m, mapped_m)
         known, homeless = np.delete(are_known(points_m), absent), np.delete(homeless, absent)
-        return points_m if any(2 * some.sum() > len(some) for some in (known, known[homeless])) else mapped_m
+        deliveries = np.delete(widened(self._deliveries, len(points_m))[: len(points_m)], absent)
+        is_steady = deliveries >= _STEADY_SHARE * np.median(deliveries[known] if known.any() else 0)
+        groups = known, known[homeless], known[homeless & is_steady]
+        return points_m if any(2 * some.sum() > len(some) for some in groups) else mapped_m
