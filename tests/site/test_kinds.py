@@ -109,7 +109,8 @@ def heard_by_flat_arrays(height_m):
 def test_nor_does_a_clap_over_arrays_that_give_no_elevations(height_m, is_late):
     reports = heard_by_flat_arrays(height_m)
     lines, _ = lines_of(held_until(reports, 100) if is_late else reports, calibration=FLAT, until_s=160)
-    assert all(line.kind != "gunshot" or line.may_be for line in lines)
+    assert "gunshot" not in {line.kind for line in lines}
+    assert height_m > 120 or lines[-1].may_be == "thunder"
 
 
 @pytest.mark.parametrize("late_s", [0.0, 0.05, 0.1, 0.2])

@@ -18,7 +18,7 @@ from soundfix.site.dating import time_bounds
 from soundfix.site.dating.link_lags import apply_proof_in_all
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.feed import grouping
+from soundfix.site.feed import grouping, kinds
 from soundfix.site.feed.drafting import Drafts, Wanted
 from soundfix.site.feed.kinds import with_site_kind
 from soundfix.site.health.deafness import warm_up_deafness
@@ -77,6 +77,7 @@ def warm_up() -> None:
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))
     warm_up_deafness()
+    kinds.warm_up_kinds()
     locator = Locator(calibration)
     locator.recalibrate(calibration)
     locator.step(reports, 0.0)

@@ -46,13 +46,18 @@ def proves_shot(proposal: Proposal, old: Location, solved: Epoch, labels: Labels
     return old.kind != SHOT and with_site_kind(proposal, old, solved, labels).kind == GUNSHOT_KIND
 
 
+def warm_up_kinds() -> None:
+    """Run the kernel that only a loud bang reaches."""
+    _is_aloft(np.zeros(0, WAY), 0.0)
+
+
 def _was_aloft(fix: Fix, time_s: float, reports: Table, solved: Epoch) -> bool:
     read = read_by_map(reports, solved)
     ways, speed_mps = np.empty(len(read), WAY), read["speed_mps"]
     ways["x_m"], ways["y_m"] = (read["position_m"][:, :2] - (fix.x_m, fix.y_m)).T
     ways["length_m"] = speed_mps * (read["time_s"] - time_s)
     ways["variance_m2"] = (speed_mps * read["clock_sigma_s"]) ** 2 + read["position_sigma_m"] ** 2
-    return _is_aloft(ways, solved.calibration.noise.ground_slope)
+    return _is_aloft(ways, float(solved.calibration.noise.ground_slope))
 
 
 @brief
