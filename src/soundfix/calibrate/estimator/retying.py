@@ -27,7 +27,8 @@ def former_origin(
         return near
     project, (lat, lon) = earth.projection(near), np.array([(each.tie.lat, each.tie.lon) for each in stays]).T
     apart_m = np.column_stack(project(lon, lat))[tie_rows] - placements["state"][rows, :2]
-    lon, lat = project(*np.median(apart_m, axis=0), inverse=True)
+    east_m, north_m = np.median(apart_m, axis=0)
+    lon, lat = project(east_m, north_m, inverse=True)
     return round(float(lat), ORIGIN_DECIMALS), round(float(lon), ORIGIN_DECIMALS)
 
 
