@@ -1,9 +1,14 @@
 """No step of a core grows with the work that its repair jobs have been given."""
 
 import itertools
+import math
 from unittest.mock import Mock
 
+import pytest
+
+from tests.support.locate.forest import START_S
 from tests.support.site.stage import Stage, shots
+from tests.support.site.unplaced import stage_of
 
 TIMES_S = range(10, 70, 3)
 
@@ -45,3 +50,14 @@ def test_a_slow_job_ends_a_step_s_repairs_and_the_next_step_begins_with_the_othe
     repairs._next_work, stage.site.timer = 0, lambda: 0.03 * next(ticks)
     stage.until(21)
     assert ran == [(20.25, 0), (20.5, 1), (20.75, 2), (21.0, 0)]
+
+
+@pytest.mark.parametrize(("read_s", "told_s"), [(66, 66), (math.inf, 59 + 12)])
+def test_a_shot_with_no_position_waits_for_the_feed_s_past_but_not_for_long(read_s, told_s):
+    stage = stage_of(shots(60.0))
+    stage.until(59)
+    stage.site._published.read_back = lambda now_s: now_s >= START_S + read_s
+    stage.until(told_s - 0.5)
+    assert not stage.standing("delayed")
+    stage.until(told_s + 2)
+    assert [(line.kind, line.heard_by) for line in stage.standing("delayed")] == [("gunshot", 12)]

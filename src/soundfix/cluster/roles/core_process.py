@@ -266,6 +266,8 @@ def _receive(parent: Parent, host: CoreHost) -> list[Message]:
     The socket holds only a few steps' reports, and the rest wait in the node, with any plan or term's end.
     """
     messages, until_s = parent.receive(host.wait_s), time.monotonic() + _LONGEST_READ_S
+    if host.leading and host.is_steadily_busy and set(map(type, messages)) == {Status}:
+        messages += parent.receive(host.wait_s)  # A step costs 0.4 ms, and reports are about to bring one.
     more = messages
     while host.are_stale(more) and time.monotonic() < until_s:
         messages += (more := parent.receive(_REFILL_S))
