@@ -34,16 +34,29 @@ A late burst from before those four minutes has its saws loaded in small steps f
 ## Looking for saws
 
 Three rules look back a minute or two, and only for saws, runs and sounds with no position. They loaded every event of that time, 46,000 on a busy part. Now only those few are decoded.
-`resting_saw` also read the reports of each saw from the archive, at about a millisecond each. It now first checks that the saw's line lists most of the hearers.
+`resting_saw` also read the reports of each saw from the archive, at several milliseconds each. It now first checks that the saw's line lists most of the hearers.
 A site of one part reads as before, and its tapes give the same digests. So did that of a part among two.
 
 ## What it gained
 
-The figures follow below.
+`python -m bench.large_takeover warm cold new` takes a part of 8,000 arrays over in a scripted site of 130,000, on a machine at 0.7 of this one's speed. It allows 0.7 s for the claim, and 0.08 s for a commit.
+Each figure is the range of three runs, with old and new side by side. The new code also has a quicker locator and writer of lines, which give about a tenth.
+
+| | Commit 3272ed1e | With its own past |
+|---|---|---|
+| A warm standby's silence | 0.98 to 1.00 s | 0.90 to 0.93 s |
+| A cold one's | 1.50 to 1.58 s | 1.53 to 1.55 s |
+| That of a node with no core; then over 2 s late for | 3.1 to 3.4 s; 3.7 to 5.0 s | 2.2 to 2.5 s; 0.6 to 1.6 s |
+| A young holder's first half minute, µs a report | 69 to 86 | 54 to 67 |
+| A new standby is ready after | 6.4 to 6.5 s | 1.8 to 1.9 s |
+| Its first 22 s, which include reading back, µs a report | 21 to 23 | 24 to 26 |
+| One call of `resting_saw` 8 s into each term, CPU s, in one run | 16, 27 and 45 | 0.06, 0.11 and 0.11 |
+
+The last row was called by hand, since that world has no unplaced saw. Any holder of a busy part could have met it, young or not.
 
 ## Wrong guesses
 
-- We took the saws' reads for the cause of the long silences, since they begin three seconds into a term. The traced run had none during its load. Its one long silence was that of a node with no core at all: see [standbys that are there when needed](standbys-when-needed.md).
+- We took the reading of saws' lines for the cause of the long silences, since it begins three seconds into a term. Reading their reports was ten times as dear, and the traced run did neither during its load. Its one long silence was that of a node with no core at all: see [standbys that are there when needed](standbys-when-needed.md).
 - The first version sifted whole blocks of lines for a block of the index. The two do not always begin together, so some lines were kept twice. A comparison with the archive's answers found that.
 
 ## What stands in the way

@@ -19,7 +19,28 @@ A traced run of 130,000 arrays on twelve machines had 61, 97.7, 96.0 and 99.85% 
 Two changes came from reading. A holder that got half a processor never gave way, as the rule asked for under 40%. It now does if its machine's timers are plainly later than its standby's.
 And after a loss no work is moved for evenness for 20 s, since the measured times are then those of catching up.
 
-The figures follow below.
+A machine's first holder also compiled three small kernels in its first steps, for up to 2 s. Standbys never call them, and `soundfix compile` had missed them. A test now demands every kernel under `site/`.
+
+## What it gained
+
+The same site ran again on twelve machines. That run had much else that was new, quieter hosts and 5 s more to start in, so what each change gains is not known.
+
+| | Before | After |
+|---|---|---|
+| From the leader's term to the site's last plan | 33 s | 4.3 s |
+| Parts that changed holders, but for the loss | 8 | 1 |
+| Standbys that were ever cold | most | none |
+| The longest silence of a new holder's core | 4.0 s | under 0.5 s |
+| A holder's CPU time; a standby's, in cores | 0.36 to 0.59; 0.16 to 0.25 | 0.30 to 0.45; 0.11 to 0.17 |
+
+That run showed one more cost. A site that is cut by regions takes 2 s to survey, and the leader did so every 6 s, for a third of a core.
+Unless a part is too full, or there are new districts or arrays, surveys now take a twenty-fifth.
+
+## The size of a part
+
+We meant to make parts smaller, so that a holder stays on time on a machine at 55% of its speed. That needs 0.45 of a core or less, which holders now meet at 8,000 arrays.
+Parts of 6,500 would add about 2% in margins. They would also add ten cores and five backfills to that site, or by reckoning 4 µs a report. So the size stays.
+A part still splits only at 0.7 of a core, since a new plan under load costs every core an epoch, and the gainers a sweep.
 
 ## Not built
 

@@ -8,10 +8,11 @@ import pytest
 
 from soundfix.cli.status import _capacity, _state
 from soundfix.cluster import processors
-from soundfix.cluster.roles import cores, placer
+from soundfix.cluster.roles import cores, parts_planner, placer
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving import usage
+from soundfix.cluster.serving.offloading import Offloaded
 from soundfix.districts.plan import Plan
 from soundfix.model.calibration import Calibration
 from soundfix.simulator.truth import make_world, true_calibration
@@ -277,3 +278,19 @@ def test_only_the_leader_begins_a_core_of_a_whole_site_that_is_about_to_be_cut(m
         cluster.run(2)
         assert [node for node in cluster.nodes if node.cores] == [cluster.leader()]
         cluster.until(lambda: all(node.cores for node in cluster.nodes), 15)
+
+
+def test_a_dear_survey_of_a_large_site_is_repeated_soon_only_if_a_part_is_too_full(monkeypatch, tmp_path):
+    world, surveys = make_world("fernmoor", 6, duration_s=1, events_per_array_s=0.008), []
+    with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:
+        cluster.parts = PartOptions(arrays=550)
+        run = Run(cluster, world)
+        run.until(run.is_placed, 30)
+        monkeypatch.setattr(parts_planner, "LARGE_ARRAYS", 0)
+        monkeypatch.setattr(parts_planner, "_packed_steps", lambda *_: surveys.append(None) or ([], 2.0))
+        monkeypatch.setattr(Offloaded, "elsewhere", Offloaded.here)
+        run.until(lambda: surveys, 10)
+        cluster.run(20)
+        assert len(surveys) == 1
+        monkeypatch.setattr(parts_planner, "_fullest_hz", lambda *_: 20_000.0)
+        run.until(lambda: len(surveys) == 3, 12)

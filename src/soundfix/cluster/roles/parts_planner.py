@@ -21,7 +21,10 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.serving.usage import Usages
 from soundfix.districts.plan import WHOLE_SITE, Plan
+from soundfix.model.arrays import Floats
 from soundfix.model.tables import widened
+from soundfix.site.balancing.demands import readings
+from soundfix.site.balancing.grouping import OVERFULL
 from soundfix.site.balancing.loads import LARGE_ARRAYS, Loads, PartOptions, count_reports
 from soundfix.site.balancing.planning import Survey, is_small, peak_arrays, steps_to, wanted_plan
 from soundfix.store.archive.reader import Archive
@@ -40,7 +43,10 @@ from soundfix.store.schema.records import (
 _COUNT_EVERY_S = 2.0
 _RESTING_COUNT_EVERY_S = 60.0
 _SURVEY_EVERY_S = 6.0
-_WAIT_AN_ARRAY_S = 3e-5  # A larger site is surveyed less often, so that surveys take a twentieth of a core.
+_WAIT_AN_ARRAY_S = 3e-5  # A larger site is surveyed less often.
+# While no part of a large site is too full, and it has no new districts or arrays, surveys take no more than
+# this share of a core, or are this far apart. One of a site that is cut by regions takes seconds.
+_SURVEYS_CORES, _LONGEST_SURVEY_GAP_S = 0.04, 60.0
 # A part reads its future arrays for longer than a track stays open, once its seat is held.
 _READ_AHEAD_S = 6.0
 _LONGEST_WAIT_S = 30.0  # A move is given up if some part finds no holder in this long.
@@ -71,6 +77,8 @@ class PartsPlanner:
         self._began_s = time.monotonic()
         self._unpacked, self._num_surveyed = (0, WHOLE_SITE), 0
         self._counts, self._is_counting = np.zeros(0), False
+        self._survey_cost_s, self._districts_plan, self._fullest_hz = 0.0, 0, 0.0
+        """The first two are of the last survey. The third is the highest load of any part."""
         self._counted_s = self._surveyed_s = self._moved_s = self._split_s = self._recut_s = -math.inf
         replica.observers.append(self._observe)
 
@@ -128,6 +136,8 @@ class PartsPlanner:
             if now_s > self._moved_s + _BUSY_LAG_S and part_seat(part) in seats
         }
         await asyncio.to_thread(self.loads.add, counts, elapsed_s, self.plan, busy_cores)
+        if self._is_large():
+            self._fullest_hz = await asyncio.to_thread(_fullest_hz, self.plan, self.loads.means_hz)
 
     def _survey(self) -> Survey | None:
         """Return what the next plan depends on, if it is time to look at that."""
@@ -140,17 +150,22 @@ class PartsPlanner:
             return None
         is_full = sum(usage.idle_cores - _LEAST_IDLE_SHARE * usage.all_cores for usage in usages) < 0
         wait_s = max(_SURVEY_EVERY_S, _WAIT_AN_ARRAY_S * len(loads_hz))
+        options = options if is_full else replace(options, load_hz=_SHARE_AMONG_SEVERAL * options.load_hz)
+        districts_plan = self._ledger.state.districts.plan
+        is_same = (districts_plan, len(loads_hz)) == (self._districts_plan, self._num_surveyed)
+        if self._is_large() and is_same and self._fullest_hz <= OVERFULL * options.load_hz:
+            wait_s = max(wait_s, min(self._survey_cost_s / _SURVEYS_CORES, _LONGEST_SURVEY_GAP_S))
         if now_s < self._surveyed_s + wait_s and not self._has_surged():
             return None
         may_merge = now_s > self._split_s + options.settle_s
         if may_recut := may_merge and now_s > self._recut_s + options.settle_s:
             self._recut_s = now_s
-        self._surveyed_s, self._num_surveyed = now_s, len(loads_hz)
+        self._surveyed_s, self._num_surveyed, self._districts_plan = now_s, len(loads_hz), districts_plan
         return Survey(
             parts=self.plan,
             loads_hz=loads_hz,
             present=~self._census.absent()[: len(loads_hz)],
-            options=options if is_full else replace(options, load_hz=_SHARE_AMONG_SEVERAL * options.load_hz),
+            options=options,
             peak_arrays=most_arrays,
             num_cores=self._most_parts(),
             may_merge=may_merge,
@@ -180,7 +195,9 @@ class PartsPlanner:
 
     async def _steps(self, survey: Survey) -> list[tuple[list[int], bytes]]:
         try:
-            return await self._replica.archiver.search(_packed_steps, survey, is_long=self._is_large())
+            search = self._replica.archiver.search
+            steps, self._survey_cost_s = await search(_packed_steps, survey, is_long=self._is_large())
+            return steps
         except Unavailable as error:
             _logger.warning("the parts' plan stays as it is for now: %s", error)
         except Exception:  # The site can go on with the plan that it has, and could not without a leader.
@@ -217,9 +234,14 @@ async def _commit(tenure: Tenure, parts: list[int], block: bytes) -> None:
     await tenure.commit_pieces(block, lambda *piece: PartsPlan(tenure.term, tenure.sequence, parts, *piece))
 
 
-def _packed_steps(archive: Archive, survey: Survey) -> list[tuple[list[int], bytes]]:
-    """Return the plans that lead to the one that is wanted, each with its parts."""
-    epoch, reader = archive.state().stored_epoch, archive.districts
+def _fullest_hz(plan: Plan, loads_hz: Floats) -> float:
+    return max(read_hz for _, _, read_hz in readings(plan, loads_hz))
+
+
+def _packed_steps(archive: Archive, survey: Survey) -> tuple[list[tuple[list[int], bytes]], float]:
+    """Return the plans that lead to the one that is wanted, each with its parts; and the CPU time taken."""
+    began_s, epoch, reader = time.thread_time(), archive.state().stored_epoch, archive.districts
     survey = replace(survey, places=reader.overview(epoch))
     wanted = wanted_plan(survey, reader.plan(), lambda arrays: reader.for_arrays(epoch, arrays))
-    return [(plan.districts, Chain(Plan).pack(plan)) for plan in steps_to(survey.parts, wanted)]
+    steps = [(plan.districts, Chain(Plan).pack(plan)) for plan in steps_to(survey.parts, wanted)]
+    return steps, time.thread_time() - began_s

@@ -1,5 +1,6 @@
 """What each seat is expected to take of a machine, by the arrays that it reads and their load."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -39,15 +40,21 @@ def demands_of(parts: Plan, districts: Plan, loads_hz: Floats) -> tuple[dict[int
     return _demands(parts, loads_hz, _PART), _demands(districts, loads_hz[:, -1:], _DISTRICT)
 
 
-def _demands(plan: Plan, loads_hz: Floats, prices: _Prices) -> dict[int, Demand]:
+def readings(plan: Plan, loads_hz: Floats) -> Iterator[tuple[int, int, float]]:
+    """Yield each part or district, with how many arrays it reads and the highest mean of their load."""
     rows, count = plan.homes(len(loads_hz)) - NO_DISTRICT, max(plan.margins, default=0) + 1 - NO_DISTRICT
     own_hz = np.column_stack([np.bincount(rows, column, count) for column in loads_hz.T])
-    num_own, demands = np.bincount(rows, minlength=count), {}
+    num_own = np.bincount(rows, minlength=count)
     for member, margin in plan.margins.items():
         read_hz = own_hz[member - NO_DISTRICT] + loads_hz[margin[margin < len(loads_hz)]].sum(axis=0)
-        num_read = int(num_own[member - NO_DISTRICT]) + len(margin)
-        demands[member] = Demand(
-            prices.idle.cores + prices.report_s * float(read_hz.max()) + prices.array_cores * num_read,
+        yield member, int(num_own[member - NO_DISTRICT]) + len(margin), float(read_hz.max())
+
+
+def _demands(plan: Plan, loads_hz: Floats, prices: _Prices) -> dict[int, Demand]:
+    return {
+        member: Demand(
+            prices.idle.cores + prices.report_s * read_hz + prices.array_cores * num_read,
             prices.idle.memory_bytes + prices.array_bytes * num_read,
         )
-    return demands
+        for member, num_read, read_hz in readings(plan, loads_hz)
+    }

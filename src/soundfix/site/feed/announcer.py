@@ -136,7 +136,7 @@ class Announcer:
         labels = self._feed_writer.labels
         hearers = labels.ground.in_site(free["array"]).tolist()
         for event in self._published.lasting_between(time_s - LONGEST_GAP_S, time_s):
-            # A busy part has thousands, and reading the reports of each takes a millisecond.
+            # A busy part has thousands, and reading the reports of each takes milliseconds.
             if event.location.kind == SAW and _may_list_most(event, hearers):
                 alike = point_alike(free, labels.reports(event.report_ids))
                 if alike.mean() > 1 / 2:
