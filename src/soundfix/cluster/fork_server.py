@@ -49,7 +49,7 @@ class _Server:
 
     def run(self) -> NoReturn:
         while True:
-            ready = dict(self._poll.poll(0 if self._steps else None))
+            ready = dict(self._poll.poll(0 if self._waiting else None))
             for pid, lifeline in self._lifelines.items():
                 if lifeline.fileno() in ready:
                     os.kill(pid, signal.SIGKILL)
@@ -59,7 +59,7 @@ class _Server:
                 self._reap()
             if self._requests.fileno() in ready:
                 self._take(*socket.recv_fds(self._requests, 1, _MOST_DESCRIPTORS)[:2])
-            elif self._steps and next(self._steps, _DONE) is _DONE:
+            elif self._waiting and self._steps and next(self._steps, _DONE) is _DONE:
                 self._steps = None
             while self._waiting and not self._steps:
                 self._fork(self._waiting.pop(0))

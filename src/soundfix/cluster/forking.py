@@ -72,7 +72,7 @@ class Forked:
         niceness: int = 0,
         can_wait: bool = False,
     ) -> None:
-        """One that `can_wait` begins only when the server has loaded all that it ever will."""
+        """One that `can_wait` begins only when the server has taken the later steps of its loading."""
         self.returncode: int | None = None
         """As in `subprocess.Popen`. A child that was lost with the server counts as killed."""
         self._title = title
@@ -193,7 +193,8 @@ class _Server:
     def start(self, preload: str) -> None:
         """Start it before its first use. It imports the module `preload`, and calls that module's `load`.
 
-        That returns an iterator, whose short steps the server takes whenever nobody waits for it.
+        That returns an iterator. The server takes its short steps for the first child that `can_wait`, and
+        starts other children in between.
         """
         self._preload = preload
         self.requests()

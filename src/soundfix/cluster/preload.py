@@ -19,7 +19,10 @@ _MODULES = (
 
 
 def load() -> Iterator[None]:
-    """Import the children's modules and load the cores' kernels. Return the steps that load all others."""
+    """Import the children's modules and load the cores' kernels. Return the steps that load all others.
+
+    Those take 50 MB and a second. Only a large site, with its many processes of districts, gains by them.
+    """
     for module in _MODULES:
         importlib.import_module(f"{__package__}.{module}")
     if lacking():

@@ -7,7 +7,7 @@ arrays by the site's numbers. A core has no sockets, disks or clocks: a node and
 
 import bisect
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from operator import attrgetter
 
@@ -114,7 +114,7 @@ class Site:
         )
         self._published = Published(self._history)
         self._own_regions = OwnRegions(self.ground.part)
-        self._read_ties: Callable[[], Sequence[Tie]] = tuple
+        self._read_ties: Callable[[], Iterable[Tie]] = tuple
         self._checkpoint: bytes | None = None
         self._stored_regions: dict[int, list[RegionState]] = {}
         """Both are as of a standby's last look at history."""
@@ -267,7 +267,7 @@ class Site:
         if self._leader and withdrawals != earlier:
             self._leader.withdraw(self._history.localised(self._withdrawals), self.next_report_id)
 
-    def set_ties(self, read_ties: Callable[[], Sequence[Tie]]) -> None:
+    def set_ties(self, read_ties: Callable[[], Iterable[Tie]]) -> None:
         """Replace the ties. Until an epoch places their arrays, they give a sound its rough area."""
         self._read_ties = read_ties
         self._places.set_ties(read_ties)

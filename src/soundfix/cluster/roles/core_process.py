@@ -190,7 +190,7 @@ class CoreHost:
                 self._history.withdrawals = message.withdrawals
                 self._site.exclude(message.withdrawals, message.absent_mask())
             case Tied(ties, blocks):
-                self._site.set_ties(lambda: TIES.rows(blocks, TIES.pieces(ties)))
+                self._site.set_ties(lambda: TIES.each_row(blocks, TIES.pieces(ties)))
             case Suspected():
                 self._site.expect_to_lead()
             case Lead(term=None):
@@ -245,6 +245,7 @@ def _run(
             aside.submit(host.step, messages).result() if host.can_wait(messages) else host.step(messages)
         )
         backfill.raise_damage()
+        backfill.end_if_idle()
         for reply in replies:
             parent.send(reply)
         if Lead(None) in messages and not host.leading:

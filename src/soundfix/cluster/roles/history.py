@@ -51,6 +51,7 @@ _YOUNG_OBJECTS = 100_000  # A job makes fewer, so it is seldom held up by collec
 # less room, each half second that a core reads would unpack all of that again.
 _KEPT_SHARES = 4
 _HELD_S = 3600.0
+_IDLE_S = 30.0
 _SCAN_STEPS = 8  # Each is twice as long as the last, so one scan passes at most about a segment.
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 
@@ -205,13 +206,20 @@ def _silence(reports: Table, chosen: Mask) -> None:
 
 
 class BackfillProcess(Executor):
-    """Starts with its first job, and ends with the core. A thread would hold the core up by Python's lock."""
+    """Starts with a job, and ends when it is idle. A thread would hold the core up by Python's lock."""
 
     def __init__(self) -> None:
         self.is_of_part = False
         """Whether its core has ever been that of one among several parts."""
         self._pool, self._waiter = ProcessPool(1), ThreadPoolExecutor(1, "backfill")
         self._damage: ArchiveDamaged | None = None
+        self._end_s = math.inf
+
+    def end_if_idle(self) -> None:
+        """Call it often. A quiet site has a job for each part now and then, and each process takes 100 MB."""
+        if time.monotonic() > self._end_s:
+            self._end_s = math.inf
+            self._waiter.submit(self._pool.close)
 
     def raise_damage(self) -> None:
         """Raise any `ArchiveDamaged` that a job has met. Only another archive lets that job succeed."""
@@ -224,6 +232,7 @@ class BackfillProcess(Executor):
         return self._waiter.submit(self._run, partial(fn, *args, **kwargs))
 
     def _run(self, job: Callable[[], _Result]) -> _Result:
+        self._end_s = math.inf
         try:
             self._pool.niceness = _PART_NICENESS if self.is_of_part else _NICENESS
             self._pool.host([job])
@@ -236,6 +245,8 @@ class BackfillProcess(Executor):
         except Exception:
             _logger.exception("a look at stored reports failed; any that cause this will be left out")
             raise
+        finally:
+            self._end_s = time.monotonic() + _IDLE_S
         return results[0]
 
 

@@ -17,6 +17,7 @@ from typing import Protocol
 
 from soundfix.cluster import children
 from soundfix.cluster.forking import fork_module
+from soundfix.cluster.roles.free_memory import FreeMemory
 from soundfix.cluster.roles.messages import Message, Status, Unframer, frame
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.districts.recovery import CRASH_MEMORY_S
@@ -89,7 +90,7 @@ async def start_process(module: str) -> AsyncIterator[Worker]:
     """The real `StartWorker`. It waits while the fork server loads its code."""
     ours, theirs = socket.socketpair()
     with ours, theirs:
-        child = fork_module(f"{__package__}.{module}", [theirs.fileno()], can_wait=module != CORE)
+        child = fork_module(f"{__package__}.{module}", [theirs.fileno()], can_wait=module == DISTRICTS)
         theirs.close()
         try:
             await child.until_begun()
@@ -182,6 +183,7 @@ class Parent:
         # The descriptor has the number that it had in the node, which may be too high for `select`.
         self._poll = select.poll()
         self._poll.register(self._socket, select.POLLIN)
+        self._free_memory = FreeMemory()
 
     def send(self, message: Message) -> None:
         """Send a message."""
@@ -189,6 +191,7 @@ class Parent:
 
     def receive(self, timeout_s: float | None) -> list[Message]:
         """Return the messages that have come, waiting this long for any; perhaps none."""
+        self._free_memory.release_if_quiet()
         if not self._poll.poll(None if timeout_s is None else 1000 * timeout_s):
             return []
         if not (data := self._socket.recv(_READ_BYTES)):

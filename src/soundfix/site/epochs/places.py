@@ -1,6 +1,6 @@
 """Where each array is, on the Earth and among the others, as far as the ties or an epoch say."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -17,7 +17,7 @@ class Places:
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
-        self._read_ties: Callable[[], Sequence[Tie]] = tuple
+        self._read_ties: Callable[[], Iterable[Tie]] = tuple
         self._known_for: tuple[Epoch, int] | None = None
         self.lat_lon, self.xyz_m = np.zeros((0, 2)), np.zeros((0, 3))
         """By array, NaN where unknown. The second is from the centre of the Earth, and serves only for
@@ -25,7 +25,7 @@ class Places:
         self._tied = self.lat_lon
         """The same by the ties alone, which no epoch changes."""
 
-    def set_ties(self, read_ties: Callable[[], Sequence[Tie]]) -> None:
+    def set_ties(self, read_ties: Callable[[], Iterable[Tie]]) -> None:
         """Replace the ties. They are read only when a burst needs them, which on a busy site is never."""
         self._read_ties, self._known_for = read_ties, None
 
@@ -35,7 +35,8 @@ class Places:
             return
         names = list(self._roster.arrays.names)
         if self._known_for is None or self._known_for[1] != len(names):
-            ties = sorted(self._read_ties(), key=lambda tie: tie.time or 0.0)
+            known = (tie for tie in self._read_ties() if tie.array in self._roster.arrays.index)
+            ties = sorted(known, key=lambda tie: tie.time or 0.0)
             newest = {tie.array: (tie.lat, tie.lon) for tie in ties}
             self._tied = np.array([newest.get(name, (np.nan, np.nan)) for name in names]).reshape(-1, 2)
         self._known_for, self.lat_lon = (epoch, len(names)), self._tied.copy()
