@@ -51,7 +51,7 @@ But against the *level* ranges, the nearest arrays of a clap were 30 to 400 m la
 | Levels, which flatten under a clap | Not built. A near array clips on a real shot, which flattens them too. |
 | h² over (40 m)² by 1.5 sigmas | It flagged 16 lines of sounds on the ground, on mountains, young maps and in automatic fire. |
 | By 2.5 sigmas | Two were left. In each only the nearest array was late, and one was a real clip's shot. |
-| **By 2.5 sigmas, and still over the ground without the nearest array** | Chosen. None of about 5,500 lines of the gate's worlds was flagged, nor any of 330 loud shots. |
+| **By 2.5 sigmas, and still over the ground without the nearest array** | Chosen. None of about 5,500 lines of the gate's worlds was flagged, nor any shot of the worlds with claps or with real clips. |
 
 That alone still let the estimator promote a clap later, after it had bent a young map to fit it. So the line also says `thunder`, which stays with its event. To forbid such a promotion would
 lose a real shot whose first fix was too vague for its level to count. The figures are in [the bug's record](bugs/near-thunder-alerts-at-flat-arrays.md).
@@ -60,5 +60,7 @@ lose a real shot whose first fix was too vague for its level to count. The figur
 
 The rule believes the arrays' levels. On a still night, with all gains overstated by 0, 10 and 20 dB, 2, 5 and 38 of 81 other sounds alerted. Nothing in the reports tells overstated gains from a
 louder forest with louder sounds. A blast or a firework that is as loud as a gun is called one.
+Two ways to measure the gain were considered, and not built. The faintest reports give the background, but a still night at 20 dB too much is an ordinary day. Located saws and named shots have roughly
+known levels, but those shots' levels span 25 dB, and a quiet site may hear neither for months. To raise the bar on such evidence would lose real shots in silence.
 
 Near arrays do mislabel more, but whole clips fail too. A likely cause is that the network learned mostly from made-up shots. That was not confirmed, and the detector's wait of 0.64 s was not shortened.
