@@ -1,6 +1,7 @@
 """When entries leave, in virtual time."""
 
 import asyncio
+import random
 import time
 
 import pytest
@@ -90,3 +91,15 @@ def test_all_districts_versions_at_once_take_turns(monkeypatch):
         turn.add_done_callback(lambda _: times_s.append(rig.now_s))
     rig.play([None] * round(1 / STEP_S))
     assert times_s == pytest.approx([0.0, 0.3, 0.6, 0.9], abs=0.01)
+
+
+@pytest.mark.parametrize("records_a_step", [0.25, 0.5])
+def test_large_records_cost_no_more_entries_than_their_bytes_need(monkeypatch, records_a_step):
+    """The sizes are those of reports, of lines, and of pieces of districts' versions."""
+    rig, draw = Rig(monkeypatch, 0.001), random.Random(1)
+    sizes = draw.choices([8_000, 14_000, 96_000], [70, 28, 2], k=round(20_000 * records_a_step))
+    steps = (
+        [encode_record(Feed(1, 0, [bytes(size)])), *[None] * round(1 / records_a_step - 1)] for size in sizes
+    )
+    rig.play([each for step in steps for each in step])
+    assert 95_000 < sum(sizes) / len(rig.entries) < 101_000

@@ -38,8 +38,9 @@ _APPENDS_TIMED = 15
 BUSY_SPACING_S = 0.025
 _BUSY_BYTES_PER_S = 250_000  # About 6,000 arrays at their peak.
 RATE_MEMORY_S = 2.0
-# An entry leaves early rather than grow past this, since each etcd member keeps its last 6,000 in memory.
-_ENTRY_BYTES = 100_000
+# Entries leave early rather than pass this on average, since each etcd member keeps its last 6,000 in memory.
+# One may have a share of what earlier ones have left unused, so a large record seldom costs another entry.
+_ENTRY_BYTES, _LARGEST_ENTRY_BYTES, _UNUSED_SHARE = 100_000, 250_000, 1 / 16
 # Whenever the log stalls, all nodes give up relaying, and append for themselves. Every node must then apply
 # all their entries. So each spaces its own further by this much for each node beyond the first few.
 _DETOUR_SPACING_S = 0.005
@@ -68,7 +69,8 @@ class Bundler:
         self._gap_bounds_s = gap_bounds_s
         self._appends_s = deque[float](maxlen=_APPENDS_TIMED)
         self._waiting: list[tuple[bytes, OnFailure | None]] = []
-        self._size = 0
+        self._size, self._room = 0, float(_ENTRY_BYTES)
+        """Of the next entry."""
         self._bytes_per_s = self._spacing_s = 0.0
         self._sent_s, self._due_s = -math.inf, math.inf
         self._timer: asyncio.TimerHandle | None = None
@@ -76,7 +78,7 @@ class Bundler:
 
     def put(self, record: bytes, on_failure: OnFailure | None = None, is_detour: bool = False) -> None:
         """Send an encoded record, now or within its gap. It is a detour if another node should gather it."""
-        if self._waiting and self._size + len(record) > _ENTRY_BYTES:
+        if self._waiting and self._size + len(record) > self._room:
             self._send()
         self._waiting.append((record, on_failure))
         self._size += len(record)
@@ -114,6 +116,8 @@ class Bundler:
         append.add_done_callback(self._appends.discard)
         self._bytes_per_s *= math.exp((self._sent_s - time.monotonic()) / RATE_MEMORY_S)
         self._spacing_s = spacing_s(self._bytes_per_s)
+        room = self._room + _UNUSED_SHARE * (_ENTRY_BYTES - self._size)
+        self._room = min(max(room, _ENTRY_BYTES), _LARGEST_ENTRY_BYTES)
         self._waiting, self._size, self._sent_s = [], 0, time.monotonic()
 
     async def _append(self, records: list[tuple[bytes, OnFailure | None]]) -> None:

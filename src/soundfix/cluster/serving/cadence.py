@@ -18,7 +18,7 @@ from soundfix.cluster.serving.bundler import BUSY_SPACING_S, RATE_MEMORY_S, spac
 from soundfix.cluster.serving.rates import Rate
 
 _LEAST_GAP = 0.6  # Of the spacing. Entries that left evenly do not come quite so.
-# With so many turns in a round trip, waiting for the next adds a sixth to it.
+# With so many turns in a round trip, the wait for the next is a sixth of it on average.
 _TURNS_A_ROUND_TRIP = 3
 _LONGEST_GAP_S = 0.06
 
