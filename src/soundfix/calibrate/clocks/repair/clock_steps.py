@@ -16,6 +16,7 @@ from dataclasses import dataclass
 
 import numpy as np
 from scipy.spatial import KDTree
+from scipy.special import pdtrc
 
 from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, reset_clocks
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
@@ -43,6 +44,8 @@ _PROVEN_SHARE = 0.15  # of a group; steps go either way, and most leave no proof
 # fifty a vote for any one step.
 _STEP_VOTES = 6
 _STEP_MARGIN = 3.0
+# The largest of some hundred piles is no step unless it stands out so far from the votes within this of it.
+_MOST_CHANCE, _BESIDE_S = 1e-6, 0.5
 _ECHO_S = 0.2  # Echoes and vague onsets pile up within this of a right clock.
 # So many votes acquit a suspect. One whose reports are too late to use needs more, and this share of its
 # reports, since to take that delay for usual would stop live locating.
@@ -116,7 +119,18 @@ class _Votes:
         own_old = self.for_old[self.count(size_s) > 0].sum()
         if len(pile_s) <= (_STEP_MARGIN * (own_old + 1) if abs(size_s) < _ECHO_S else own_old):
             return None
+        # A backlog's reports have few votes for their old clocks, and on busy ground hundreds by chance.
+        if size_s < -_UNUSABLE_S and self._chance_of(len(pile_s), size_s) > _MOST_CHANCE:
+            return None
         return _Step(size_s, float(np.median(np.abs(pile_s - size_s))), unanimous)
+
+    def _chance_of(self, count: int, step_s: float) -> float:
+        """Return how likely so large a pile is, at a step round which the other votes lie this thickly."""
+        # The thicker side counts, since the votes end abruptly where the receipts allow no more.
+        before, _, after = np.histogram(
+            self.steps_s - step_s, [-_BESIDE_S, -SAME_LAG_S, SAME_LAG_S, _BESIDE_S]
+        )[0]
+        return float(pdtrc(count - 1, max(before, after) * 2 * SAME_LAG_S / (_BESIDE_S - SAME_LAG_S)))
 
 
 class StepFinder:
