@@ -42,7 +42,7 @@ from soundfix.store.schema.mirrors import ESSENTIALS, check_mirror
 from soundfix.store.schema.records import DeviceHints
 from soundfix.store.schema.retention import HORIZON_KEY, KEPT_PREFIX, Horizon, decode_horizon
 from soundfix.store.schema.state import PAGE_PREFIX, STORED_MARK, Setting, State
-from soundfix.store.schema.state_rows import read_state
+from soundfix.store.schema.state_rows import Outline, read_state
 from soundfix.store.schema.versions import check_format
 from soundfix.store.segments import reports as report_blocks
 from soundfix.store.segments.directory import END, Column, Directory, Series
@@ -126,6 +126,12 @@ class Archive(Database):
     def shared_state(self) -> State:
         """Do the same for a caller that will not change it. A large site's takes 5 ms to unpack again."""
         return self._unseal_state(self._state_blocks())
+
+    def outline(self) -> Outline:
+        """Return a little of the state, with far less work."""
+        for (block,) in self.select("SELECT block FROM state NOT INDEXED ORDER BY rowid LIMIT 1"):
+            return unseal(block, Outline)
+        raise ArchiveDamaged("the state is missing")
 
     def _state_blocks(self) -> tuple[bytes, ...]:
         return tuple(block for (block,) in self.essential("state"))

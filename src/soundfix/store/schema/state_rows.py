@@ -14,6 +14,7 @@ from msgspec.structs import asdict
 from soundfix.feed.history import Head
 from soundfix.model.location import RegionState
 from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.schema.district_state import Districts
 from soundfix.store.schema.state import State
 
 _HASH_BYTES = 16
@@ -45,6 +46,13 @@ class _OfHead(msgspec.Struct):
     part_regions: dict[int, msgspec.Raw] = {}
     checkpoints: dict[int, bytes] = {}
     checkpoint_rows: list[tuple[int, bytes]] = []
+
+
+class Outline(msgspec.Struct):
+    """What a calibrator needs of the state in every round. The rest grows with the site's parts."""
+
+    districts: Districts = msgspec.field(default_factory=Districts)
+    next_report_id: int = 0
 
 
 _decode_regions = msgspec.msgpack.Decoder(list[RegionState]).decode

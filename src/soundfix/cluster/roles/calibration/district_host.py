@@ -47,7 +47,7 @@ class DistrictHost(Rounds):
         self._archive.close()
 
     def run(self, request: Calibrate) -> Calibrated:
-        began_s, districts = time.thread_time(), self._archive.shared_state().districts
+        began_s, districts = time.thread_time(), self._archive.outline().districts
         if self._prepare.district not in districts.numbers:
             return Calibrated(None, False, _ENDED_PAUSE_S)
         if request.exclude and not self._can_follow(request.exclude):
@@ -131,7 +131,7 @@ class DistrictHost(Rounds):
         )
 
     def _pack(self) -> tuple[bytes, bool]:
-        return self._chain.pack(self._newest(), self._archive.shared_state().districts.last_block), False
+        return self._chain.pack(self._newest(), self._archive.outline().districts.last_block), False
 
 
 def _before(plan: int, archive: Archive) -> Inheritance:

@@ -183,7 +183,7 @@ def read_slices(
 
     The roster is given any names that they need.
     """
-    end_id = archive.shared_state().next_report_id if end_id is None else end_id
+    end_id = archive.outline().next_report_id if end_id is None else end_id
     sparseness = 1 if arrays is None else len(roster.arrays) // max(len(arrays), 1) or 1
     size = _SLICE_REPORTS * min(sparseness, _MOST_SLICES_AT_ONCE)
     for start_id in range(first_id, end_id, size):
