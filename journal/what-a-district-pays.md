@@ -30,14 +30,20 @@ A district reads 1.2 to 1.45 reports for each of its own, so the first column's 
 | Rows are copied as bytes. NumPy copies `table[mask]` and `table.copy()` field by field, which takes 12 to 19 times as long. | About 3% of the samples were left in such copies afterwards. |
 | A district drops the whole site's map once it has cut its seed, and holds only its own ties. | The map was 64 MB for each district at 65,000 arrays. |
 | The backfill finds ids by bisection, and settles most of a backlog's reports by their cell of a grid. | Those were 6% each of its samples at 130,000 arrays. At 12,000 nothing changed. |
+| A round reads only the districts and the next report's id from the ledger's state. It had unpacked every part's regions and checkpoint, twice. | That was 4.7% of the samples at 130,000 arrays. With one part it takes 48 µs, for 160. |
+| A busy part's copies are sought together after its second looks, and their pairs stay in NumPy. | The search was 45 of an outage's 84 s of backfill, with 25 small searches of 0.4 s. Four large ones took 10.9 s, for 16.3, and found the same. |
 | A thick window of the backfill is shorter on a large part. | A look at 115 s of 12,000 arrays took 1.4 GB, and one at 38 s takes 0.9 GB. |
 
 Together, two districts with fixes cost 11.3 and 12.2 µs for each report read, where they had cost 15.4 and 18.6. That includes loading the cores' kernels before the fork.
+
+On twelve machines with 130,000 arrays, districts then cost 26 µs a report, for 38, and backfills 12, for 20. The largest backfill took 0.8 GB.
+That run had other changes too and easier hosts, and it came before the changes to the state and to copies.
 
 ## Wrong guesses
 
 - The plain search looked as if it could be halved. But it makes ten measurements a report, and each is a chain of roots and divisions. Half of them are for sounds that then fail.
 - A large site's epoch every 4 s looked needless. Each one that was traced had given some one array a new clock, which must be published within seconds.
+- Decompressing tiles takes 7% at 130,000 arrays, but keeping the decompressor saved nothing that could be measured.
 - Half of the audits' time goes into seeking a rival place, but only because a true calibration has no observations on record.
 
 ## Not built
