@@ -243,7 +243,7 @@ def report(judge: Judge, epochs: Epochs, faults: list[Fault], near_m: Floats, en
         print("missed, %:", *(f"{100 * np.mean(each > 5.99):.0f}" for each in sigmas))
         print(
             "located, %:",
-            *(f"{100 * len(each) / count:.0f}" for each, count in zip(sigmas, heard, strict=True)),
+            *(f"{100 * len(each) / max(count, 1):.0f}" for each, count in zip(sigmas, heard, strict=True)),
         )
         print("median error, m:", *(f"{np.median(each) ** 0.5:.1f}" for each in errors_m2))
         print("median semi-major, m:", *(f"{np.median(each):.0f}" for each in majors_m))
