@@ -66,7 +66,7 @@ def shots_in_noise(heard: Table, from_s: float, since_s: float, places_m: Floats
     rows = np.flatnonzero(is_shot & ~heard["claimed"] & is_idle[heard["array"]])
     if np.count_nonzero(rows >= len(past)) <= LEAST_HEARERS:
         return
-    shots, past_s = heard[rows], from_s - since_s
+    shots, past_s = heard.take(rows), from_s - since_s
     rates_hz, is_new = _rates_hz(shots, rows < len(past), past, past_s, len(places_m)), rows >= len(past)
     for model in (_Placed(places_m, shots["array"][is_new], is_idle), _Anywhere(is_idle)):
         odds, time_s, shares = model.best(shots[is_new], rates_hz[is_new], from_s, SPAN_S + _USUAL_SPREAD_S)
@@ -101,7 +101,7 @@ def _rates_hz(shots: Table, are_past: Mask, past: Table, past_s: float, num_arra
 
 def _focus(shots: Table, are_past: Mask, past: Table, num_arrays: int) -> Floats:
     """Return how much more of the noise comes from each detection's side than from an average one."""
-    aimed = past[past["doa"].any(axis=1)]
+    aimed = past.compress(past["doa"].any(axis=1))
     bins = np.bincount(aimed["array"] * _BEARINGS + _bins(aimed), minlength=num_arrays * _BEARINGS)
     bins = bins.reshape(-1, _BEARINGS)
     alike, totals = bins + np.roll(bins, 1, axis=1) + np.roll(bins, -1, axis=1), bins.sum(axis=1)
@@ -173,10 +173,10 @@ class _Placed:
     """A shot near one of some arrays, which reaches the others in turn."""
 
     def __init__(self, places_m: Floats, hearers: Ints, is_idle: Mask) -> None:
-        placed = np.flatnonzero(is_idle & ~np.isnan(places_m[:, 0]))
+        placed = np.flatnonzero(is_placed := is_idle & ~np.isnan(places_m[:, 0]))
         self.least_odds, self._num_arrays = _ODDS_AT_PLACE + math.log(len(places_m)), len(places_m)
         self._ranges_m, self._arrays = np.zeros((0, 1)), np.zeros((0, 1), np.int64)
-        if len(around_m := places_m[np.intersect1d(placed, hearers)]) > LEAST_HEARERS:
+        if len(around_m := places_m[np.unique(hearers[is_placed[hearers]])]) > LEAST_HEARERS:
             # Places are from the centre of the Earth, so these two axes are level.
             steps_m = _ASIDE_M * np.linalg.svd(around_m[:1])[2][1:]
             tried_m = (around_m[:, None] + np.vstack([steps_m, -steps_m])).reshape(-1, 3)

@@ -276,7 +276,7 @@ def _shot_in_noise(
 def count_saws(heard: Table) -> Ints:
     """Return how many others each detection's array has called a saw, from what may be the same direction."""
     is_saw = heard["kind"] == CHAINSAW_KIND
-    saws = heard[is_saw]
+    saws = heard.compress(is_saw)
     rows, others = pairs_by_array(heard["array"], saws["array"])
     ways = heard["doa"][rows]
     is_alike = (np.vecdot(ways, saws["doa"][others]) > SAME_WAY) | ~ways.any(axis=1)

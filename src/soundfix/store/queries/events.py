@@ -67,8 +67,9 @@ def lines_with_earlier(archive: Archive, after: int, last: int) -> PackedLines:
 def revisions_between(archive: Archive, since_s: float, until_s: float, cursor: int = END) -> list[Revision]:
     """Return each event in the range as it stood at a cursor, retracted too, in the feed's order."""
     with archive.snapshot():
-        rows = standing(archive, rows_between(archive, since_s, until_s), cursor)
-        return as_revisions(archive.lines(np.sort(rows["cursor"])))
+        if not len(rows := rows_between(archive, since_s, until_s)):
+            return []
+        return as_revisions(archive.lines(np.sort(standing(archive, rows, cursor)["cursor"])))
 
 
 def rows_between(archive: Archive, since_s: float, until_s: float, stop: int = END) -> Table:
