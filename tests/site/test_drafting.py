@@ -3,7 +3,7 @@
 from unittest import mock
 
 import numpy as np
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from soundfix.locate.proposal import Fix, Proposal, Sort
@@ -13,6 +13,11 @@ from soundfix.site.feed import feed_writer
 from tests.support.site.arbiter import CHAINSAW, EPOCH, GUNSHOT, Desk, sound
 
 OTHER = 1
+
+
+def saw(track, first, x_m, kin_ids):
+    more = {"variance_m2": 200.0, "kind": CHAINSAW, "sort": Sort.LASTING, "kin_ids": kin_ids}
+    return sound(track, range(first, first + 5), x_m=x_m, **more)
 
 
 @st.composite
@@ -33,6 +38,7 @@ def proposals(draw):
 
 
 @given(st.lists(proposals(), max_size=12))
+@example([saw(1, 0, 0.0, ()), saw(2, 5, 70.0, (2, 3, 4))])  # Only its kin put the second in that incident.
 @settings(max_examples=300, deadline=None)
 def test_lines_that_are_written_together_are_those_of_one_at_a_time(script):
     together, singly = Desk(), Desk()
