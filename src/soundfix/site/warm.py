@@ -9,7 +9,7 @@ from soundfix.feed.packed import packing, rendering
 from soundfix.feed.packed.lines import warm_up_reading
 from soundfix.locate import batch, stream
 from soundfix.locate.locator import Locator
-from soundfix.locate.proposal import Fix, Proposal, Sort
+from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.numbering import UNNUMBERED
@@ -20,7 +20,6 @@ from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed import grouping, kinds
 from soundfix.site.feed.drafting import Drafts, Wanted
-from soundfix.site.feed.kinds import with_site_kind
 from soundfix.site.health.deafness import warm_up_deafness
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.parts.ground import WHOLE, Ground
@@ -69,9 +68,6 @@ def warm_up() -> None:
     labels = Labels(Roster(), MemoryHistory(reports))
     labels.extend(Ground(replace(WHOLE, owns_from=UNNUMBERED)).select(reports))
     labels.reports([])
-    joint = Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, Fix(0.0, 0.0, 0.0, (1.0, 0.0, 1.0)), is_joint=True)
-    labels.extend(reports)
-    with_site_kind(joint, None, Epoch(0, calibration), labels)
     apply_proof_in_all(spans.rows, (0.0, 0.0), 0.0)
     reachability = Reachability()
     reachability.hear(reports)

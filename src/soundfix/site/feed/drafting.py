@@ -26,6 +26,7 @@ from soundfix.site.dating.time_bounds import Onsets, date_each
 from soundfix.site.epochs.epoch import DEGREE_DECIMALS, Epoch
 from soundfix.site.feed.earshot import widened_m
 from soundfix.site.feed.grouping import NO_INCIDENT, NO_KIND, Incidents, Kin
+from soundfix.site.feed.kinds import with_site_kinds
 
 TIME_DECIMALS = 4
 
@@ -86,10 +87,11 @@ _NO_FIX = Fix(math.nan, math.nan, math.nan, (math.nan,) * 3)
 _ellipse_axes, _true_north_deg = kernel(ellipse_axes), kernel(earth.true_north_deg)
 
 
-class Wanted(msgspec.Struct, frozen=True, gc=False):
+class Wanted(msgspec.Struct, gc=False):
     """A line that is to be written."""
 
     proposal: Proposal
+    """`Drafts` gives it the site's kind."""
     fix: Fix | None
     """The proposal's, as far as it is `usable`."""
     previous: Revision | None
@@ -115,11 +117,15 @@ class Drafts:
         """`reports` are the `REPORT` rows of one line after another. `kinds` are the roster's."""
         self._data, self._reports, stop = bytearray(), reports, 0
         words, frames = incidents.words, solved.region_frames
-        for cursor, each in enumerate(wanted, first_cursor):
-            proposal, fix, previous = each.proposal, each.fix or _NO_FIX, each.previous
+        clock_rows, self._onsets_s = solved.clock_index.read(reports)
+        olds = [each.previous.location if each.previous else None for each in wanted]
+        proposals = with_site_kinds([each.proposal for each in wanted], olds, reports, clock_rows, solved)
+        for cursor, (each, proposal, old) in enumerate(
+            zip(wanted, proposals, olds, strict=True), first_cursor
+        ):
+            each.proposal, fix = proposal, each.fix or _NO_FIX
             event, incident, old_kind, was_unplaced = cursor, NO_INCIDENT, NO_KIND, False
-            if previous:
-                old = previous.location
+            if old:
                 event, old_kind, was_unplaced = number_of(old.event), words[old.kind], old.ellipse is None
                 incident = number_of(old.incident) if old.incident else NO_INCIDENT
             stop, frame = stop + len(proposal.report_ids), frames[proposal.region]
@@ -133,7 +139,6 @@ class Drafts:
         self._lines = lines = np.frombuffer(self._data, LINE)
         found = solved.calibration
         _describe(lines)
-        clock_rows, self._onsets_s = solved.clock_index.read(reports)
         date_each(
             lines, reports, clock_rows, self._onsets_s, found.clocks, found.placements, found.regions,
             spans.rows, spans.radio.usual_s, spans.radio.tolerance_s, spans.ahead_s,

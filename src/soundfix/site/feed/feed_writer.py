@@ -27,7 +27,6 @@ from soundfix.site.feed.doubts import Doubts, Later
 from soundfix.site.feed.drafting import TIME_DECIMALS, Drafts, Wanted
 from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, usable, widened_to_earshot
 from soundfix.site.feed.grouping import Beside, Kin
-from soundfix.site.feed.kinds import with_site_kind
 from soundfix.site.feed.plausibility import MOST_CONFIDENCE
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.repeats import Repeats
@@ -149,7 +148,6 @@ class FeedWriter:
         kin: Kin = ()
         if proposal.kin_ids:
             kin = [(each.location, count) for each, count in self._published.owning(proposal.kin_ids)]
-        proposal = with_site_kind(proposal, old, solved, self.labels)
         self._queued[proposal.track] = Wanted(proposal, fix, previous, is_wide, kin, self.now_s), lines
         self._queued_ids.update(ids, previous.report_ids if previous else ())
 

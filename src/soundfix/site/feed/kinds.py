@@ -1,15 +1,18 @@
 """Gives each bang's line its kind by the rule in `locate/fit/kind.py`, whichever solver proposed it."""
 
+import struct
+
 import numpy as np
 from msgspec.structs import replace
 
 from soundfix.locate.fit.aloft import SUMS_SHAPE, WAY, is_aloft
 from soundfix.locate.fit.kind import kind_of_bang, needs_ground
-from soundfix.locate.proposal import Fix, Proposal, Sort
+from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import Calibration
 from soundfix.model.jit import brief
 from soundfix.model.location import Location, MayBe
-from soundfix.model.report import GUNSHOT_KIND, OTHER_KIND
+from soundfix.model.report import GUNSHOT_KIND, MAX_KINDS, OTHER_KIND, REPORT
 from soundfix.site.bursts.readings import read_by_map
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.places import SHOT
@@ -17,42 +20,71 @@ from soundfix.site.feed.plausibility import ranges_to_m
 from soundfix.site.storage.labels import Labels
 
 _ENGINE_S = 60.0  # No bang, and no peal of thunder, has lasted this long.
+_BANG = np.dtype(
+    [
+        ("start", "i8"),  # Its reports are these, among those of all the proposals.
+        ("stop", "i8"),
+        ("commonest", "i8"),
+        ("is_joint", "i8"),
+        ("was_shot", "i8"),
+        ("source_m", "f8", 3),
+        ("kind", "i8"),  # These two are what is found.
+        ("is_engine", "i8"),
+    ]
+)
+_ROW = struct.Struct("5q3d2q")
 
 
-def with_site_kind(proposal: Proposal, old: Location | None, solved: Epoch, labels: Labels) -> Proposal:
-    """Return a proposal with the kind and sort that its line gets, as a revision of `old` if there is one."""
-    fix, commonest = proposal.fix, proposal.kind
-    if not fix or proposal.sort != Sort.BANG or not (commonest == OTHER_KIND or proposal.is_joint):
-        return proposal
-    reports, found = labels.reports(proposal.report_ids), solved.calibration
-    if commonest == OTHER_KIND and 2 * np.count_nonzero(reports["duration_s"] > _ENGINE_S) > len(reports):
-        # Arrays that began to hear an engine together go on to report it together, which passes for a bang.
-        return replace(proposal, sort=Sort.LASTING)
-    if proposal.is_joint:
-        # The estimator's kind only chose its model of the sound, and leans toward a shot.
-        votes = np.bincount(reports["kind"], minlength=commonest + 1)
-        commonest = commonest if votes[commonest] == votes.max() else int(votes.argmax())
-    was_shot, rows = old is not None and old.kind == SHOT, solved.clock_index.read(reports)[0]
-    source_m = fix.x_m, fix.y_m, fix.z_m
-    kind = _kind(commonest, was_shot, reports, source_m, rows, found.clocks, found.placements)
-    if needs_ground(commonest, kind, was_shot) and _was_aloft(fix, proposal.time_s, reports, solved):
-        # The doubt stays with its event, since the estimator may go on to bend the map until a clap fits it.
-        return replace(proposal, kind=commonest, may_be=MayBe.THUNDER)
-    return proposal if kind == proposal.kind else replace(proposal, kind=kind)
+def with_site_kinds(
+    proposals: list[Proposal], olds: list[Location | None], reports: Table, clock_rows: Ints, solved: Epoch
+) -> list[Proposal]:
+    """Return some proposals with the kinds and sorts that their lines get, as revisions of any `olds`.
+
+    `reports` are the `REPORT` rows of one proposal after another.
+    """
+    bangs, places, stop, judged = bytearray(), [], 0, list(proposals)
+    for place, each in enumerate(proposals):
+        start, stop = stop, stop + len(each.report_ids)
+        if (each.kind == OTHER_KIND or each.is_joint) and (fix := each.fix) and each.sort == Sort.BANG:
+            was_shot = (old := olds[place]) is not None and old.kind == SHOT
+            bangs += _ROW.pack(
+                start, stop, each.kind, each.is_joint, was_shot, fix.x_m, fix.y_m, fix.z_m, 0, 0
+            )
+            places.append(place)
+    if not places:
+        return judged
+    found = solved.calibration
+    _judge(np.frombuffer(bangs, _BANG), reports, clock_rows, found.clocks, found.placements)
+    for place, row in zip(places, _ROW.iter_unpack(bangs), strict=True):
+        (start, stop, commonest, _, was_shot, _, _, _, kind, is_engine), each = row, proposals[place]
+        if is_engine:
+            judged[place] = replace(each, sort=Sort.LASTING)
+        elif needs_ground(commonest, kind, was_shot) and _was_aloft(each, reports[start:stop], solved):
+            # The doubt stays with its event, since the estimator may bend the map until a clap fits it.
+            judged[place] = replace(each, kind=commonest, may_be=MayBe.THUNDER)
+        elif kind != each.kind:
+            judged[place] = replace(each, kind=kind)
+    return judged
 
 
 def proves_shot(proposal: Proposal, old: Location, solved: Epoch, labels: Labels) -> bool:
     """Return whether a second opinion shows that an event of another kind is a gunshot."""
-    return old.kind != SHOT and with_site_kind(proposal, old, solved, labels).kind == GUNSHOT_KIND
+    if old.kind == SHOT:
+        return False
+    clock_rows, _ = solved.clock_index.read(reports := labels.reports(proposal.report_ids))
+    return with_site_kinds([proposal], [old], reports, clock_rows, solved)[0].kind == GUNSHOT_KIND
 
 
 def warm_up_kinds() -> None:
-    """Run the kernel that only a loud bang reaches."""
+    """Compile, or load from the cache, the code that judges bangs."""
+    found = Calibration()
+    _judge(np.zeros(0, _BANG), np.zeros(0, REPORT), np.zeros(0, np.int64), found.clocks, found.placements)
     _is_aloft(np.zeros(0, WAY), 0.0)
 
 
-def _was_aloft(fix: Fix, time_s: float, reports: Table, solved: Epoch) -> bool:
-    read = read_by_map(reports, solved)
+def _was_aloft(bang: Proposal, reports: Table, solved: Epoch) -> bool:
+    read, fix, time_s = read_by_map(reports, solved), bang.fix, bang.time_s
+    assert fix is not None
     ways, speed_mps = np.empty(len(read), WAY), read["speed_mps"]
     ways["x_m"], ways["y_m"] = (read["position_m"][:, :2] - (fix.x_m, fix.y_m)).T
     ways["length_m"] = speed_mps * (read["time_s"] - time_s)
@@ -66,13 +98,18 @@ def _is_aloft(ways: Table, ground_slope: float) -> bool:
 
 
 @brief
-def _kind(
-    commonest: int,
-    was_shot: bool,
-    reports: Table,
-    source_m: tuple[float, float, float],
-    clock_rows: Ints,
-    clocks: Table,
-    placements: Table,
-) -> int:
-    return kind_of_bang(commonest, was_shot, reports, ranges_to_m(source_m, clock_rows, clocks, placements))
+def _judge(bangs: Table, reports: Table, clock_rows: Ints, clocks: Table, placements: Table) -> None:
+    for bang in bangs:
+        own, source_m = slice(bang["start"], bang["stop"]), bang["source_m"]
+        # Arrays that began to hear an engine together go on to report it together, which passes for a bang.
+        num_lasting = np.count_nonzero(reports[own]["duration_s"] > _ENGINE_S)
+        bang["is_engine"] = bang["commonest"] == OTHER_KIND and 2 * num_lasting > len(reports[own])
+        if bang["is_joint"]:
+            # The estimator's kind only chose its model of the sound, and leans toward a shot.
+            votes = np.zeros(MAX_KINDS, np.int64)
+            for report in reports[own]:
+                votes[report["kind"]] += 1
+            if votes[bang["commonest"]] < votes.max():
+                bang["commonest"] = votes.argmax()
+        ranges_m = ranges_to_m((source_m[0], source_m[1], source_m[2]), clock_rows[own], clocks, placements)
+        bang["kind"] = kind_of_bang(bang["commonest"], bang["was_shot"] != 0, reports[own], ranges_m)
