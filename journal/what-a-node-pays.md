@@ -25,7 +25,7 @@ Small sites pay nothing that shows. These pairs of three nodes also differ by ot
 | The three node processes: cores; the largest | 0.74; 325 MB | 0.71; 329 MB |
 | An idle site of 800 arrays: a node process's share of a core | 1.2 to 1.3% | 1.2 to 1.3% |
 
-The rise of the first p99 was not traced, and did not come again. In a later pair of one commit, it was 42 ms with plain bodies and late records, and 48 ms without.
+The rise of the first p99 did not come again, and [chance can explain it](writing-lines-together.md#fernmoors-slowest-1). In a later pair of one commit, it was 42 ms with plain bodies and late records, and 48 ms without.
 
 ## What each change gained
 
