@@ -34,3 +34,17 @@ def test_a_reader_gets_every_report_however_far_the_node_has_gone_on(monkeypatch
             first_id = max(reader.next_id - int(draw.integers(0, 3000)), 0)
             assert (reader.by_id(first_id, len(reports)) == reports[first_id : reader.next_id]).all()
         assert 512 * Path(tail.path).stat().st_blocks < reports.nbytes / (8 if capacity > 2**12 else 4)
+
+
+def test_a_busy_site_keeps_the_pages_through_some_hurried_writes_and_a_quiet_one_gives_them_back():
+    with contextlib.closing(Tail(recent := RecentReports(None, 0), 0)) as tail:
+
+        def bytes_after(*counts):
+            for count in counts:
+                recent.add(bytes(count * REPORT.itemsize))
+                tail.note_archived(recent.next_id)
+            return 512 * Path(tail.path).stat().st_blocks
+
+        busy_bytes = bytes_after(*[25_000] * 20)
+        assert bytes_after(*[500] * 6, 25_000) > busy_bytes > 250_000 * REPORT.itemsize
+        assert bytes_after(*[100] * 20) < 100_000

@@ -11,7 +11,7 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 
-BUSY_SHARE = 1 / 16
+BUSY_SHARE = 1 / 8
 """A window of this share of its ring soon comes round again. New pages would cost 50 ns a report."""
 
 

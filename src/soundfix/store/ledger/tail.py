@@ -14,7 +14,6 @@ from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive.reader import Archive
 from soundfix.store.ledger.recent import AllReports, RecentReports
-from soundfix.store.mappings import BUSY_SHARE
 from soundfix.store.schema.blocks import join
 
 # The file's first page has the lowest id that is still in the file. The rows follow, as a ring.
@@ -24,6 +23,9 @@ MOST_UNARCHIVED = _CAPACITY // 2
 """No further entry may be applied while the archive lacks more reports than this."""
 # Rows stay for this many more writes to the archive, since a child learns of each write a little late.
 _WRITES_KEPT = 4
+# After so many reports in so many writes, the ring soon comes round again, and so keeps its pages. A few
+# writes would not tell, since an epoch or a takeover brings several at once.
+_BUSY_REPORTS, _BUSY_WRITES = 2**18, 20
 
 
 class Tail:
@@ -33,7 +35,7 @@ class Tail:
         self._reports, self._next_id = reports, first_id
         self._file = os.memfd_create("soundfix-reports")
         self.path = f"/proc/{os.getpid()}/fd/{self._file}"
-        self._archived_ids = deque([first_id], _WRITES_KEPT + 1)
+        self._archived_ids = deque([first_id] * _BUSY_WRITES, _BUSY_WRITES)
         os.ftruncate(self._file, _offset(0) + _CAPACITY * REPORT.itemsize)
         self._pages = mmap.mmap(self._file, 0)
         self._header = np.frombuffer(self._pages, np.int64, 1)
@@ -53,8 +55,8 @@ class Tail:
         """Say that the archive now has the reports below this id. Children are told that first."""
         self.catch_up()
         self._archived_ids.append(stop_id)
-        self._header[0] = kept_id = max(self._header.item(0), self._archived_ids[0])
-        if self._next_id - kept_id < BUSY_SHARE * _CAPACITY:
+        self._header[0] = kept_id = max(self._header.item(0), self._archived_ids[-1 - _WRITES_KEPT])
+        if self._next_id - self._archived_ids[0] < _BUSY_REPORTS:
             for start, stop in _runs(self._next_id, kept_id + _CAPACITY):
                 self._release(_offset(start), _offset(stop - 1) + REPORT.itemsize)
 
