@@ -1,5 +1,7 @@
 """Calibration by district in the ledger and the archive."""
 
+import gc
+import weakref
 from contextlib import closing
 from dataclasses import replace
 
@@ -281,3 +283,17 @@ def test_sounds_are_restated_alike_though_the_epoch_in_which_their_map_moved_is_
     with closing(Archive(tmp_path / "copy")) as copy:
         moves_deg = [at.location.lat - at.location.as_published.lat for at in all_pages(find_events, copy)]
     np.testing.assert_allclose(moves_deg, [3e-4] * 18, 0.05)
+
+
+def test_a_reader_that_is_closed_holds_no_map_until_the_next_collection(store):
+    """A node checks a copy of its archive for every other node that starts beside it."""
+    store.flush()
+    gc.disable()
+    try:
+        with closing(Archive(store.path)) as archive:
+            epoch = archive.state().stored_epoch
+            kept = weakref.ref(archive.districts.versions(epoch, [1])[0].calibration.placements)
+            assert kept() is not None
+        assert kept() is None
+    finally:
+        gc.enable()

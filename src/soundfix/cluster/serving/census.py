@@ -72,6 +72,7 @@ class Census:
         """By sender."""
         self._epoch, self._epoch_read_s = self._ledger.state.stored_epoch, -math.inf
         self._note_placed(archive.overview(self._epoch))
+        archive.forget()  # This reader lasts as long as the node, and is asked for no other epoch.
         self._read_settings()
         replica.observers.append(self._observe)
 

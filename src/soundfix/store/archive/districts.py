@@ -62,6 +62,11 @@ class DistrictReader:
     ) -> None:
         self._blocks, self._db, self._state = blocks, blocks.db, state
         self._uncut = lru_cache(1)(uncut)  # Every open map asks for the epoch in force again and again.
+        self.forget()
+
+    def forget(self) -> None:
+        """Drop all that it has unpacked."""
+        self._uncut.cache_clear()
         self._links: LRUCache[int, Link] = LRUCache(_KEPT_LINK_BYTES, _link_cost)
         self._tables: LRUCache[tuple[int, str], tuple[Table, Table]] = LRUCache(_KEPT_TABLE_BYTES, _cost)
         """By block and name: a table with the fields that it was stored with, and with today's."""

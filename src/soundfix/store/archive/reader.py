@@ -111,8 +111,15 @@ class Archive(Database):
 
     def close(self) -> None:
         """Close the files."""
+        self.forget()  # Its parts refer to each other, so only a full collection would free them.
         self.blocks.files.close()
         super().close()
+
+    def forget(self) -> None:
+        """Drop the calibrations and lines that it has unpacked."""
+        self.districts.forget()
+        self._unpacked.clear()
+        self._lines.clear()
 
     def frozen(self) -> Frozen | None:
         """Return an earlier release's tables, if the caller's snapshot still has them."""
