@@ -109,8 +109,26 @@ def run_python(code, **options):
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment, **options)
 
 
+LOADS = []
+
+
 def load():
-    np.random.random()
+    LOADS.append(np.random.random())
+
+
+def count_loads():
+    yield len(LOADS)
+
+
+def test_a_server_loads_again_for_later_children():
+    code = f"""if True:
+        from {__name__} import Stream, count_loads
+        from soundfix.cluster.forking import fork_server
+        fork_server.start("{__name__}")
+        before = next(Stream(1, count_loads))
+        fork_server.load_again()
+        print(before, next(Stream(1, count_loads)))"""
+    assert run_python(code).communicate()[0] == "1 2\n"
 
 
 def draw():

@@ -8,6 +8,7 @@ import signal
 import struct
 import subprocess
 import sys
+import threading
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Protocol
 from weakref import WeakKeyDictionary
@@ -47,6 +48,7 @@ class Child(Protocol):
 
 
 _commands: WeakKeyDictionary[Child, str] = WeakKeyDictionary()
+_listing = threading.Lock()  # Any thread may start a helper.
 
 
 def spawn(
@@ -64,7 +66,8 @@ def spawn(
 
 def register(child: Child, name: str) -> None:
     """Has `pids` find a child that has begun."""
-    _commands[child] = name
+    with _listing:
+        _commands[child] = name
 
 
 def die_with_parent() -> None:
@@ -74,7 +77,9 @@ def die_with_parent() -> None:
 
 def pids(word: str) -> list[int]:
     """Returns those of the running children whose program or Python module has this in its name."""
-    return [child.pid for child, name in list(_commands.items()) if word in name and child.returncode is None]
+    with _listing:
+        named = [child for child, name in _commands.items() if word in name]
+    return [child.pid for child in named if child.returncode is None]
 
 
 def cpu_s(word: str) -> float:

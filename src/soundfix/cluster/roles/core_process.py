@@ -136,7 +136,7 @@ class CoreHost:
         except Exception as error:
             if self.leading or isinstance(error, ArchiveDamaged | MemoryError):
                 raise
-            # The same report may have ended the holder, and a new process takes seconds to load its code.
+            # The same report may have ended the holder, and the part must not wait for a new process.
             _logger.exception("a standby failed")
             self.has_failed = True
             return [StepFailed()]

@@ -1,7 +1,7 @@
 """Who gives way on a large site's machines, which are often full.
 
 The node and etcd come first, since every report and line waits for them. The cores come next, and then any
-that is loading its code. Districts and backfills share what is left. A small site's processes keep milder
+that is catching up. Districts and backfills share what is left. A small site's processes keep milder
 priorities, since its machine may have other work too.
 """
 

@@ -22,7 +22,7 @@ from soundfix.store.segments.sealing import Sealed
 CLIENT_PATIENCE_S = 3.0
 """How long a client's read waits for one segment to be fetched. It then gets 503."""
 EARLY_HELPERS_ARRAYS = 30_000
-"""With more arrays than this, those that a peak needs start at once. It is no time to load code."""
+"""With more arrays than this, those that a peak needs start at once."""
 
 # These three come after live reports, and before the backfill.
 _HISTORIAN = Terms(worth_s=0.25, free_cores=0.0, niceness=5)

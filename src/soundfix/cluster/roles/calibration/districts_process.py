@@ -7,9 +7,6 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
-import numpy as np
-
-from soundfix.calibrate.signs import Signs
 from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.roles.calibration.district_host import DistrictHost
 from soundfix.cluster.roles.calibration.searching import answer_search
@@ -25,7 +22,7 @@ from soundfix.cluster.roles.messages import (
 )
 from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.cluster.roles.worker import Parent, run_child
-from soundfix.model.report import REPORT, Roster
+from soundfix.model.report import Roster
 from soundfix.store.schema.blocks import ArchiveDamaged
 
 _Result = TypeVar("_Result")
@@ -116,7 +113,6 @@ class Threads:
 
 def _serve(parent: Parent) -> None:
     use_spare_time()
-    Signs().read(np.zeros(1, REPORT))  # The first kernel takes a second to load, and the others little.
     threads = Threads(parent.send, lambda: ThreadPoolExecutor(1))
     while True:
         for message in parent.receive(None):

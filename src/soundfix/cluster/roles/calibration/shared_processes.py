@@ -23,7 +23,7 @@ _MOST_OWN_ARRAYS = 4000
 # A machine with more districts than these processes hold can only be a quiet site's. Each of its districts
 # then takes under 100 MB, and on the largest site each further process would take 400.
 _MOST_PROCESSES_A_CORE = 2
-_LINGER_S = 60.0  # An idle process is kept for this long, since a new one takes seconds to load its code.
+_LINGER_S = 60.0  # An idle process is kept for this long, since a new one must read the roster again.
 
 
 class SharedProcesses:
