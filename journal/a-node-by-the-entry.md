@@ -29,12 +29,14 @@ The floor at 260,000 arrays was put at 0.19. **That is a fifth off, and far from
 | [Fewer turns while writes are slow](#fewer-turns) | The loop takes 0.30 of a core for 0.33, with appends of 0.1 s. |
 | [Entries are bounded by their mean size](#fuller-entries) | 13% fewer entries at 130,000 arrays and above, in virtual time |
 | A busy site's shared reports keep their pages through hurried writes | Faulting them in again was 2.6% of a node's samples on twelve machines. The gain is not measured there. |
+| A change of a region follows only what has changed, in the ledger and in the hub | With 1,280 regions it takes 0.12 ms for 0.69. On twenty machines the passes over all of them were 10% of a node's samples. |
+| A message from etcd is joined once from its frames | 24 µs for 38, for 100 kB |
 | A reader of the archive drops its maps when it is closed, and the node's own after the start | 48 MB for each copy of a province's archive that a node has served, and 34 MB in every node |
 
 **A wrong first try.** The shared reports at first kept their pages if the last four writes held a sixteenth of the ring. A tape showed the gain, and twelve machines showed none: each epoch brings a few writes at once,
 which looked like a quiet site. The node's memory fell by 100 to 180 MB every ten seconds or so, which gave it away. Twenty writes are counted now.
 
-The last row came from the same run. The node that had given eleven others its archive held 1.1 GB more than they did, until a full collection 12 s into the load.
+The reader's row came from the same run. The node that had given eleven others its archive held 1.1 GB more than they did, until a full collection 12 s into the load.
 
 ### Fewer turns
 
@@ -87,5 +89,8 @@ The last would save about 0.03 of a core at the reserve. But the model leaves ou
 | The event loop itself, TLS and the kernel | 0.025 | |
 
 That is 0.14 of a core at any size above 6,000 arrays, or 14 µs a report at the province, and the gatherer pays 0.055 more. No step of it is worth over 0.01. Only fewer entries, which lengthen the wait, or a node that is not in Python would shrink all of it.
+
+**A gatherer's machine that is very slow** costs every node. On twenty machines the host took a third of one, and its node fell behind the log while its etcd still led. All others then appended for themselves, and made 200 entries a second
+for about 115. There is no second gatherer, since their writes would pass through the same etcd member. The lead must move.
 
 **On full machines the wait is the append's.** Twelve machines with 10 to 25% idle gave appends of 99 ms and acknowledgements of 130. With a third idle they gave 14 and 45. So the bundler and the relay add about 30 ms in both, and the rest is waiting for processors.

@@ -1,6 +1,7 @@
 """Clients that come back in a crowd cost a node little, wait for its other work, and do not leave again."""
 
 import asyncio
+import json
 import time
 from unittest import mock
 
@@ -18,6 +19,14 @@ def test_a_region_is_written_out_once_for_any_number_of_new_streams(node, monkey
     for query, count in (("", 9), ("regions=near&frame=f1&bbox=1100,100,2100,200", 2)):
         feed = node.follow(query)
         assert [feed.event().get("event") for _ in range(count + 1)] == ["region"] * count + [None]
+        assert feed.cursors_until(last) == []
+
+
+def test_a_new_stream_is_told_of_a_region_as_it_has_since_become(node):
+    for state in ("healthy", "degraded", "unconfirmed"):
+        (last,) = node.publish(node.line(), regions=[region("r1"), region("r2", state), region("r3")])
+        feed = node.follow()
+        assert [json.loads(feed.event()["data"])["state"] for _ in range(3)] == ["healthy", state, "healthy"]
         assert feed.cursors_until(last) == []
 
 

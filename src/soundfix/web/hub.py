@@ -9,7 +9,9 @@ bounded buffer and never a wait.
 import asyncio
 import bisect
 import functools
+import itertools
 import math
+import operator
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
@@ -187,6 +189,16 @@ def region_news(before: dict[str, RegionState], after: dict[str, RegionState]) -
     return news
 
 
+def _replaced(before: Sequence[RegionState], after: Sequence[RegionState]) -> dict[str, RegionState] | None:
+    """Return the states that are new objects, or None unless the lists have the same regions in one order."""
+    if len(before) != len(after):
+        return None
+    places = list(itertools.compress(itertools.count(), map(operator.is_not, before, after)))
+    if any(before[place].region != after[place].region for place in places):
+        return None
+    return {after[place].region: after[place] for place in places}
+
+
 def _region_event(region: RegionState) -> bytes:
     return b"event: region\ndata: %b\n\n" % msgspec.json.encode(region)
 
@@ -211,9 +223,10 @@ class Hub:
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex()
         self._num_token_changes = 0
+        self._regions: list[RegionState] = []
         self._region_events: dict[str, bytes] = {}
-        self._all_regions = RegionNews()
-        """What a new stream is told."""
+        self._all_regions: RegionNews | None = None
+        """What a new stream is told, once one has asked."""
         self.regions(service.regions)
 
     def lines(self, lines: Stretch) -> None:
@@ -233,14 +246,19 @@ class Hub:
     def regions(self, regions: Sequence[RegionState]) -> None:
         """Send the changes to every stream. One that is catching up hears of them ahead of its lines."""
         self.check_tokens()
-        before, self.region_states = self.region_states, {region.region: region for region in regions}
-        news, now_s = region_news(before, self.region_states), self._loop.time()
-        self._region_events = {
-            name: self._region_events[name] if before.get(name) is region else _region_event(region)
-            for name, region in self.region_states.items()
-        }
-        events, states = list(self._region_events.values()), list(self.region_states.values())
-        self._all_regions = RegionNews(events, states, list(range(len(states))))
+        before, now_s = self.region_states, self._loop.time()
+        if (replaced := _replaced(self._regions, regions)) is None:
+            self.region_states = {region.region: region for region in regions}
+            news = region_news(before, self.region_states)
+            self._region_events = {
+                name: self._region_events[name] if before.get(name) is region else _region_event(region)
+                for name, region in self.region_states.items()
+            }
+        else:
+            self.region_states = before | replaced
+            news = region_news({name: before[name] for name in replaced}, replaced)
+            self._region_events |= {name: _region_event(region) for name, region in replaced.items()}
+        self._regions, self._all_regions = list(regions), None
         for stream in (each for each in self.streams if not each.ended):
             live = self._is_live(stream)
             stream.region_bytes += len(own := stream.share_of(news))
@@ -258,6 +276,9 @@ class Hub:
     def _unheard_regions(self, stream: Stream) -> bytes:
         if stream.regions:
             return stream.share_of(region_news(stream.regions, self.region_states))
+        if self._all_regions is None:
+            events, states = list(self._region_events.values()), list(self.region_states.values())
+            self._all_regions = RegionNews(events, states, list(range(len(states))))
         return stream.share_of(self._all_regions)
 
     def cut_off(self) -> None:

@@ -52,7 +52,9 @@ class Call:
     def __init__(self, stream: int, request: bytes, window: int) -> None:
         self.stream, self.window = stream, window
         self.unsent = memoryview(_MESSAGE.pack(0, len(request)) + request)
-        self.unread = bytearray()
+        self._pieces: list[bytes] = []
+        """Of the next message, or of its prefix."""
+        self._num_lacking, self._is_in_message = _MESSAGE.size, False
         self.num_received = 0
         """The bytes that its window has not been given back."""
         self.messages = deque[bytes]()
@@ -62,14 +64,17 @@ class Call:
 
     def receive(self, data: memoryview) -> None:
         """Take the next bytes of its messages."""
-        unread = self.unread
-        unread += data
-        while len(unread) >= _MESSAGE.size and len(unread) >= (
-            stop := _MESSAGE.size + _MESSAGE.unpack_from(unread)[1]
-        ):
-            self.messages.append(bytes(memoryview(unread)[_MESSAGE.size : stop]))
-            del unread[:stop]
-            self.changed.set()
+        while len(data) >= self._num_lacking:
+            whole = b"".join([*self._pieces, data[: self._num_lacking]])
+            self._pieces, data = [], data[self._num_lacking :]
+            if self._is_in_message:
+                self.messages.append(whole)
+                self.changed.set()
+            self._num_lacking = _MESSAGE.size if self._is_in_message else _MESSAGE.unpack(whole)[1]
+            self._is_in_message = not self._is_in_message
+        if data:
+            self._pieces.append(bytes(data))
+            self._num_lacking -= len(data)
 
 
 @functools.cache

@@ -154,16 +154,39 @@ class State(msgspec.Struct, dict=True):
 
     def put_regions(self, part: int, changed: list[RegionState], gone: Collection[str] | None = None) -> None:
         """Change some of a part's regions, and drop those that are `gone`; by default, all the others."""
+        if gone is not None and not gone and self._update_regions(part, changed):
+            return
         if gone is not None:
             kept = {each.region: each for each in self.part_regions.get(part, ()) if each.region not in gone}
             changed = list((kept | {each.region: each for each in changed}).values())
         self._replace_regions(part, self.part_regions | {part: changed})
 
+    @cached_property
+    def _region_places(self) -> dict[str, int]:
+        return {each.region: place for place, each in enumerate(self.regions)}
+
+    def _update_regions(self, part: int, changed: list[RegionState]) -> bool:
+        """Take later states of regions that are shown as this part has them, or else return False.
+
+        Nearly every change is such, and the others cost a pass over all of the site's regions.
+        """
+        own, shown = {each.region: each for each in self.part_regions.get(part, ())}, list(self.regions)
+        for each in changed:
+            old = own.get(each.region)
+            if old is None or each.published < old.published:
+                return False
+            if shown[place := self._region_places[each.region]] is not old:
+                return False
+            own[each.region] = shown[place] = each
+        self.part_regions, vars(self)["regions"] = self.part_regions | {part: list(own.values())}, shown
+        return True
+
     def _replace_regions(self, part: int, by_part: dict[int, list[RegionState]]) -> None:
         """Take lists that differ only in this part's. An older state that now shows is dated anew."""
         listed_s = {each.region: each.published for each in self.part_regions.get(part, ())}
         self.part_regions = by_part
-        vars(self).pop("regions", None)
+        for cached in ("regions", "_region_places"):
+            vars(self).pop(cached, None)
         if anew := {
             each: msgspec.structs.replace(each, published=max(self.published_s, listed_s[each.region]))
             for each in self.regions
