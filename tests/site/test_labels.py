@@ -4,6 +4,7 @@ from unittest import mock
 
 import numpy as np
 
+from soundfix.feed.history import Revision
 from soundfix.model.report import REPORT, Roster
 from soundfix.site.storage.labels import Labels
 
@@ -22,3 +23,11 @@ def test_only_reports_that_are_neither_recent_nor_recalled_are_read_from_history
     ids = draw.permutation([*own["id"][-2000:], *recalled["id"], 65, *others]).tolist()
     assert labels.reports(ids)["seq"].tolist() == ids
     assert [call.args[0].tolist() for call in history.reports_with_ids.mock_calls] == [others]
+
+
+def test_an_old_line_s_arrays_are_known_without_reading_its_reports():
+    reports = np.zeros(3, REPORT)
+    reports["id"], reports["array"] = [4, 5, 6], [7, 2, 9]
+    labels = Labels(Roster(), history := mock.Mock())
+    assert labels.arrays_of(Revision(None, [4, 5, 6], labels.numbered(reports))).tolist() == [7, 2, 9]
+    assert not history.mock_calls

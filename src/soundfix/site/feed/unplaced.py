@@ -166,8 +166,7 @@ class Unplaced:
         lost_sounds, labels = self._feed_writer.lost_sounds, self._feed_writer.labels
         for line in lines if lost_sounds.open else ():
             if line.location.status == "located" and line.report_ids:
-                arrays = labels.reports(line.report_ids)["array"]
-                lost_sounds.prove(line.report_ids[-1], set(arrays.tolist()))
+                lost_sounds.prove(line.report_ids[-1], set(labels.arrays_of(line).tolist()))
 
     def _put_off(self, burst: Burst) -> None:
         if len(self._waiting) < _MOST_WAITING:

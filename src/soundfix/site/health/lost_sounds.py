@@ -69,7 +69,7 @@ class LostSounds:
         if len(arrays) >= _LEAST_HEARERS - 1:
             sounds = (
                 msgspec.structs.replace(sound, unproven=sorted(set(sound.unproven) - arrays))
-                if last_id >= sound.first_id
+                if last_id >= sound.first_id and not arrays.isdisjoint(sound.unproven)
                 else sound
                 for sound in self.open
             )

@@ -327,13 +327,17 @@ class Reachability:
         witnesses = caught.copy()
         witnesses[caught] = caught[neighbours[caught]].sum(axis=1) >= _WITNESS_NEIGHBOURS
         if witnesses.any():
-            rows = self._rows.take(epoch.placed)
-            patience_s: Floats = _UNUSUAL_GAPS * rows["gap_s2"] / rows["gap_s"]
-            silent = caught | (now_s - rows["heard_s"] > patience_s)
-            apart_s = np.abs(rows["heard_s"][:, None] - rows["heard_s"][neighbours])
-            together = silent[:, None] & silent[neighbours] & (apart_s < patience_s[:, None] + _SPREAD_S)
-            one, slot = np.nonzero(together)
-            links = coo_array((np.ones(len(one)), (one, neighbours[one, slot])), shape=(len(rows),) * 2)
+            rows, placed = self._rows, epoch.placed
+            heard_s, patience_s = (
+                rows["heard_s"][placed],
+                (_UNUSUAL_GAPS * rows["gap_s2"] / rows["gap_s"])[placed],
+            )
+            silent = caught | (now_s - heard_s > patience_s)
+            one = np.repeat(np.flatnonzero(silent), neighbours.shape[1])
+            other = neighbours[silent].ravel()
+            together = silent[other] & (np.abs(heard_s[one] - heard_s[other]) < patience_s[one] + _SPREAD_S)
+            pairs = one[together], other[together]
+            links = coo_array((np.ones(len(pairs[0])), pairs), shape=(len(placed),) * 2)
             _, patches = connected_components(links, directed=False)
             caught |= np.isin(patches, patches[witnesses])
         self._rows["unreachable"][epoch.placed[caught]] = True

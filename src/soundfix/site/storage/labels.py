@@ -8,7 +8,7 @@ from itertools import accumulate, chain, repeat
 
 import numpy as np
 
-from soundfix.feed.history import History, Revision
+from soundfix.feed.history import History, Revision, arrays_listed
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.model.report import REPORT, Roster
@@ -104,6 +104,12 @@ class Labels:
     def arrays(self, report_ids: list[int]) -> Ints:
         """Return the site's number for the array of each of these reports."""
         return self.ground.in_site(self.reports(report_ids)["array"])
+
+    def arrays_of(self, line: Revision) -> Ints:
+        """Return the local numbers of a line's arrays. Its labels spare reading an old line's reports."""
+        if line.labels:
+            return self.ground.local(arrays_listed([line]))
+        return np.asarray(self.reports(line.report_ids)["array"])
 
     def is_home(self, line: Revision) -> bool:
         """Return whether this part is home to the first report of a live line."""
