@@ -45,6 +45,21 @@ def test_a_backlog_s_search_reads_a_busy_past_in_small_steps(world, monkeypatch)
     assert not run.leaders[0]._leader.repairs.unplaced.pending
 
 
+def test_a_search_whose_steps_are_slow_takes_few_at_once_and_goes_on_between_chores(world):
+    run, steps = begun(world), Counter()
+    run.until(END_S + 150)
+    site = run.leaders[0]
+
+    def slow_search():
+        for _ in range(40):
+            steps[run.now_s] += 1
+            yield True
+
+    site.timer, site._leader.repairs.unplaced._late = lambda: 0.02 * steps.total(), slow_search()
+    run.until(END_S + 156)
+    assert max(steps.values()) <= 4 and len(steps) >= 2 * 6
+
+
 def test_a_burst_with_no_place_is_not_compared_with_every_event_of_its_moment(world, monkeypatch):
     run = begun(world)
     run.until(END_S + 40)

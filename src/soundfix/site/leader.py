@@ -251,10 +251,11 @@ class Leader:
         """Have the next chores make a checkpoint that leaves the open tracks to the next owners' locators."""
         self._checkpoint_s, self._is_handing_over = -math.inf, True
 
-    def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
+    def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float, timer: Callable[[], float]) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
         self._feed_writer.advance(now_s)
-        self.repairs.tell_unplaced(bursts, places)
+        until_s = timer() + _REPAIRS_S
+        self.repairs.tell_unplaced(bursts, places, lambda: timer() < until_s)
 
     def do_chores(
         self,

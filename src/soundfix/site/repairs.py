@@ -189,13 +189,13 @@ class Repairs:
         unsent, view = slice(self._writer.transactor.num_sent, None), self._published
         self.unplaced.note_freed(view.draft[unsent], view.replaced[unsent], self.unsettled.has_lapsed)
 
-    def tell_unplaced(self, bursts: Bursts, places: Places) -> None:
+    def tell_unplaced(self, bursts: Bursts, places: Places, has_time: Callable[[], bool]) -> None:
         """Write a line for each new shot that has none."""
         while self._misreadings.unlocated:
             bursts.backlog.put_back(self._misreadings.unlocated.pop())
         # Until missed epochs are read, an event that a wrong clock dated elsewhere may hold any old report.
         is_swept = self.backfill.settled and not self.invalidations.is_reading
-        self.unplaced.tell(bursts, places, self._jobs.epoch, is_swept=is_swept)
+        self.unplaced.tell(bursts, places, self._jobs.epoch, has_time, is_swept=is_swept)
 
     def owe_due(self, now_s: float, own_arrays: Callable[[], Ints], next_report_id: int) -> None:
         """Take on the work that time has made due. Call it about once a second."""

@@ -504,7 +504,7 @@ class Site:
         # Whether a burst needs a line may turn on minutes of the feed, which live sounds must not wait for.
         awaits_past = self._lacks_past_s <= now_s < self._lacks_past_s + _LONGEST_PUT_OFF_S
         if self._leader and not (self._is_catching_up or awaits_past):
-            self._leader.tell_unplaced(self._bursts, self._places, now_s)
+            self._leader.tell_unplaced(self._bursts, self._places, now_s, self.timer)
             yield True
         if self._leader:
             states = self._leader.lost_sounds.mark(states, self._time.now_s, self._places, epoch)

@@ -33,7 +33,7 @@ from soundfix.site.feed.published import Published
 from soundfix.site.feed.twins import Twins, recall_times_s
 from soundfix.site.feed.withdrawals import Withdrawals
 
-_BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms.
+_BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms, or 300 if each reads a large site's feed.
 # So many arrays outweigh echoes and a bullet's cracks, if they are also this share of those that agree.
 _FEWEST_DISSENTING, _DISSENTING_SHARE = 5, 0.6
 _FEWEST_REPEATING, _REPEATING_SHARE = 4, 0.4  # In the same way, so many show a further shot of a volley.
@@ -70,6 +70,8 @@ class Unplaced:
         self._twins = Twins(feed_writer, published, history)
         self._epoch: Epoch | None = None
         self._late: Iterator[bool] | None = None
+        self._steps_left = 0
+        """So many more of its steps may be taken before the next `tell`."""
         self._is_reading = False
         """Whether that search has paused while it reads the feed, which `work` goes on with."""
         self.idle_until_s = math.inf
@@ -115,10 +117,12 @@ class Unplaced:
             if is_merged:
                 self._merged.append(ids)
 
-    def tell(self, bursts: Bursts, places: Places, epoch: Epoch, *, is_swept: bool) -> None:
+    def tell(
+        self, bursts: Bursts, places: Places, epoch: Epoch, has_time: Callable[[], bool], *, is_swept: bool
+    ) -> None:
         """Write a line for each new burst that needs one. Call it about once a second.
 
-        Say whether the backfill has located all that it can.
+        Say whether the backfill has located all that it can. Steps with no time left go to `work`.
         """
         transaction, self._is_quiet = self._feed_writer.transactor.transact, bursts.is_sparse
         self._epoch = epoch
@@ -142,23 +146,20 @@ class Unplaced:
             self._in_hand = bursts.backlog.ids
             self._late = self._judge_each(bursts.backlog.take(places.xyz_m, epoch, are_held), places, epoch)
         self._in_backlog = bursts.backlog.ids
+        self._steps_left = _BACKLOG_STEPS * is_swept
         for _ in range(_BACKLOG_STEPS):
-            turn_s = self._announcer.turn_s
-            self.idle_until_s = turn_s if self.pending else bursts.backlog.due_s
-            if (
-                not (self._late and is_swept and self._feed_writer.transactor.is_open)
-                or self._feed_writer.now_s < turn_s
-                or self._is_reading
-            ):
+            self.idle_until_s = self._announcer.turn_s if self.pending else bursts.backlog.due_s
+            if not (self._search() and has_time()):
                 break
-            self._step()
 
     def work(self) -> None:
-        """Take one small step of reading the feed, if a search or a shot's twins wait for that."""
+        """Take one small step of a search, and of reading the feed for a shot's twins."""
         if self._epoch:
             self._twins.work(self._epoch)
         if self._is_reading:
             self._step()
+        else:
+            self._search()
 
     def note(self, lines: list[Revision]) -> None:
         """Take newly committed lines, whoever wrote them."""
@@ -173,6 +174,17 @@ class Unplaced:
             self._waiting.append(burst)
         else:
             self.owe(burst.span)
+
+    def _search(self) -> bool:
+        """Take one of this second's steps, or give them up if the search must wait. Return which it did."""
+        writer = self._feed_writer
+        may_write = writer.transactor.is_open and writer.now_s >= self._announcer.turn_s
+        if not (self._steps_left and self._late and may_write) or self._is_reading:
+            self._steps_left = 0
+            return False
+        self._steps_left -= 1
+        self._step()
+        return True
 
     def _step(self) -> None:
         if self._late and not next(self._late, False):
