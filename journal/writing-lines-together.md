@@ -30,6 +30,18 @@ On B, a quiet cell's peal was compared in NumPy with each of the part's 3,000 to
 **The answers.** C's digest is unchanged. On A and B, 2 of over 40,000 lines have a `time_earliest` that differs by 0.01 s. They were written in the step after an epoch, and used to be dated before that step's reports were read.
 All the later changes left the digests equal.
 
+## Long steps on many machines
+
+Traces of 130,000 and 260,000 arrays showed work that no tape has, mostly in the minutes after the peak. These three changes leave the tapes' digests equal, and were not timed at that size again.
+
+| Seen | Change |
+|---|---|
+| A search of stored reports took its twenty steps of a second at once. Each read a page of the feed, so the holder paused for 0.3 s. | It stops after 50 ms, and goes on between chores. |
+| With a lost sound open, each backfilled line had its reports read from the archive, for up to 1.5 s. | Its arrays come from its labels. |
+| Spreading an outage compared every array with its neighbours each second, which was 2% of the cores' time. | Only silent arrays are compared. |
+
+At 260,000 arrays, loading one half second of an old feed still takes 0.25 s, and one correction of a misread event took up to 2.8 s.
+
 ## The design
 
 The writer has one way to make a line: `queue`, and then `flush`. A single line is a queue of one, and costs no more than it did.
@@ -44,6 +56,7 @@ Dating used to be put off and done in place, with a call before every other use 
 | Calls of compiled code are most of a line. | Sharing them gained only a fifth. Kernels now take 27 µs of a line, and Python objects the rest. |
 | One call of PROJ for all of a step's points | It took 60 to 75 µs in a live step, and 10 in a tight loop. That was hardly less than ten single calls. |
 | Fetching incidents' spots, and deafness's placements, ahead | 23.0 and 22.9 µs, so it was taken out. |
+| Filling the reports' owners with no temporary dictionary or set | 0.1 to 0.5 µs, which is near the noise. It was left out. |
 | The interpreter is slow, since this one was built without profiling. | Debian's build saved only 2% of the time after the locator. The cost is that of memory: each new or old object is out of the cache. |
 | Garbage collection matters. | It takes 0.1 to 0.3 µs a report, with a pause of 35 to 50 ms about once a minute. Collecting every second would cost as much, by reckoning, so it was left. |
 | A core that has run for minutes has new pauses. | On a tape of 200 s, forgetting incidents took 19 ms once, and dropping events 22 ms. The ring of reports still takes up to 45 ms when it grows. |
