@@ -29,7 +29,9 @@ The floor at 260,000 arrays was put at 0.19. **That is a fifth off, and far from
 | [Fewer turns while writes are slow](#fewer-turns) | The loop takes 0.30 of a core for 0.33, with appends of 0.1 s. |
 | [Entries are bounded by their mean size](#fuller-entries) | 13% fewer entries at 130,000 arrays and above, in virtual time |
 | A busy site's shared reports keep their pages through hurried writes | Faulting them in again was 2.6% of a node's samples on twelve machines. The gain is not measured there. |
-| A change of a region follows only what has changed, in the ledger and in the hub | With 1,280 regions it takes 0.12 ms for 0.69. On twenty machines the passes over all of them were 10% of a node's samples. |
+| A change of a region follows only what has changed, in the ledger and in the hub | With 1,280 regions it takes 0.10 ms for 0.76. On twenty machines the passes over all of them were 10% of a node's samples. |
+| The arrays' marks are compressed as reports are | 13 ms for 24 at 130,000 arrays, every ten seconds, and 4% larger |
+| The archivist lists a sealed segment, and not a thread of the node | That was 1.1% of a node's samples on twenty machines. It only moves. |
 | A message from etcd is joined once from its frames | 24 µs for 38, for 100 kB |
 | A reader of the archive drops its maps when it is closed, and the node's own after the start | 48 MB for each copy of a province's archive that a node has served, and 34 MB in every node |
 

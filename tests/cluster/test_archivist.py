@@ -160,6 +160,20 @@ def test_segments_are_sealed_by_another_process(tmp_path, monkeypatch):
         assert store.archive.reports_by_id(0, 25)["seq"].tolist() == list(range(25))
 
 
+def test_a_segment_that_a_lost_archivist_has_listed_is_not_listed_again(tmp_path, monkeypatch):
+    store = Store(tmp_path / ARCHIVE_FILE)
+    monkeypatch.setattr(segments_of_reports, "SEGMENT_REPORTS", 10)
+    with contextlib.closing(store), contextlib.closing(open_writer(store.path, True)) as writer:
+        store.submit([report(seq=seq) for seq in range(15)])
+        store.flush()
+        until_helped(writer)
+        sealed, _ = archive_work.seal_next(store.archive, set())
+        for run in (writer.anywhere, writer.here):
+            run(ArchiveWriter.list_sealed, sealed)
+            assert len(store.archive.blocks.directory(Series.REPORTS, sealed=True)) == 1
+        assert store.archive.reports_by_id(0, 15)["seq"].tolist() == list(range(15))
+
+
 def test_a_stop_stores_a_write_that_had_yet_to_begin(tmp_path):
     with Node(tmp_path) as node:
         archiver, is_stopping = node.service._archiver, threading.Event()

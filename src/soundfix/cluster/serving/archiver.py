@@ -213,9 +213,12 @@ class Archiver:
         """Return `work(archive, *arguments)`, run where no client waits. See `read` for `may_move`."""
         return await self._chores.call(work, *arguments, may_move=may_move)
 
-    async def change(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
-        """Return `work(writer, *arguments)`, run between two writes. It must change no answer."""
-        return await self._writer.call(work, *arguments)
+    async def change(self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False) -> _Result:
+        """Return `work(writer, *arguments)`, run between two writes. It must change no answer.
+
+        If it `may_move` to the archivist, it may be done twice.
+        """
+        return await self._writer.call(work, *arguments, may_move=may_move)
 
     async def _read(self, begin: Callable[[], Awaitable[_Result]]) -> _Result:
         if self._num_reading >= _MAX_WAITING_READS:

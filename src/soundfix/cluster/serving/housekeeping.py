@@ -86,7 +86,7 @@ class Housekeeping:
                 raise sealed
             if sealed is None:
                 return
-            await archiver.change(ArchiveWriter.list_sealed, sealed)
+            await archiver.change(ArchiveWriter.list_sealed, sealed, may_move=True)
 
     async def _convert(self) -> None:
         while True:

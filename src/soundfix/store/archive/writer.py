@@ -224,7 +224,8 @@ class ArchiveWriter:
             self._add_copies(merged(changes.copies))
         if changes.marks is not None:
             execute("DELETE FROM marks")
-            execute("INSERT INTO marks VALUES (?, ?)", [changes.marks[0], pack_quickly(changes.marks[1])])
+            block = pack_quickly(changes.marks[1], rising=("received_s",))
+            execute("INSERT INTO marks VALUES (?, ?)", [changes.marks[0], block])
         if changes.hint_blocks_kept is not None:
             newest = "SELECT rowid FROM hints ORDER BY rowid DESC LIMIT ?"
             execute(f"DELETE FROM hints WHERE rowid NOT IN ({newest})", [changes.hint_blocks_kept])
