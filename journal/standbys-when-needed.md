@@ -36,6 +36,18 @@ The same site ran again on twelve machines. That run had much else that was new,
 That run showed one more cost. A site that is cut by regions takes 2 s to survey, and the leader did so every 6 s, for a third of a core.
 Unless a part is too full, or there are new districts or arrays, surveys now take a twenty-fifth.
 
+## The reserve on twenty machines
+
+In a traced run of 260,000 arrays the plan came 12 s after the leader's term began, well before the load. No standby stayed cold, and most holders kept within a second. The site failed at its nodes and its log, where an append took 0.3 s.
+Two things in the placing made that worse. Neither change was measured at that size.
+
+| What the trace showed | Change |
+|---|---|
+| Three of the five replicas were the fullest machines. Seats are placed on an idle site, before etcd's 0.3 to 0.5 of a core shows. | Where most nodes are no replicas, a quarter of each replica's spare cores is set aside. |
+| One of them took back two parts that it had been too slow for, within a second of inheriting the leader's. All three were then 1 to 2 s late for 45 s. | A node takes no part from a plainly quicker machine. On full machines it also takes none for 30 s after it has inherited one. |
+
+Minutes after that run's load, corrections of misread events still made steps of 1 to 3 s. Probably they read the feed round late reports' receipts at once, but the trace's stacks were too short to show it.
+
 ## The size of a part
 
 We meant to make parts smaller, so that a holder stays on time on a machine at 55% of its speed. That needs 0.45 of a core or less, which holders now meet at 8,000 arrays.

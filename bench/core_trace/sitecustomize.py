@@ -63,7 +63,7 @@ class Trace:
                     if "/soundfix/" in path:
                         names.append(f"{Path(path).stem}.{frame.f_code.co_name}")
                     frame = frame.f_back
-                self._stacks[" ".join(names[::-1][:12])] += 1
+                self._stacks[" ".join(names[::-1][:20])] += 1
 
 
 def watch(site_class, folder):

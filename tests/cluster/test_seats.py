@@ -216,3 +216,30 @@ def test_standbys_go_cold_only_once_a_holder_of_their_node_has_been_strained_for
     monkeypatch.setattr(Core, "lag_s", property(lag_s))
     cluster.run(12)
     assert (standby.is_ready, standby.pulse.is_cold) == (not goes_cold, goes_cold)
+
+
+def test_a_part_does_not_go_back_to_a_machine_that_is_plainly_slower(cluster):
+    slow = cluster.nodes[1]
+    end_fault = begin_fault(cluster, slow, "pause")
+    cluster.run(2)
+    end_fault()
+    slow.service.lag.pause_s, slow.service.lag.note_pause = 0.03, lambda _: None
+    cluster.run(40)
+    assert holders(cluster) == WITHOUT_N2
+    slow.service.lag.pause_s = 0.0
+    cluster.until(lambda: holders(cluster) == HOLDERS, limit_s=5)
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_full_node_that_has_just_inherited_a_part_waits_before_it_is_handed_another(cluster, is_full):
+    heir, lost = cluster.nodes[3], cluster.nodes[1]
+    cluster.run(6)
+    for node in cluster.nodes:
+        node.service._seats.used_share = lambda: 0.9 * is_full
+    lost.paused = True
+    cluster.until(lambda: holders(cluster, but=[lost]) == WITHOUT_N2, limit_s=1)
+    for node in cluster.nodes:
+        node.service._state.placing = node.service._state.placing | {"part/3": [heir.name, "n3"]}
+    cluster.run(15)
+    assert holders(cluster, but=[lost])["part/3"] == ("n3" if is_full else heir.name)
+    cluster.until(lambda: holders(cluster, but=[lost])["part/3"] == heir.name, limit_s=20)

@@ -255,3 +255,12 @@ def test_a_late_part_goes_to_a_much_quicker_standby_unless_others_are_late_too(s
     site.look(may_move=False)
     moved = [seat for seat in before if site.placing[seat] != before[seat]]
     assert len(moved) == num_moved and all(site.placing[seat] == before[seat][::-1] for seat in moved)
+
+
+@pytest.mark.parametrize(("num_nodes", "most_parts", "fewest_parts"), [(20, 8, 5), (6, 10, 9)])
+def test_replicas_get_fewer_parts_if_most_nodes_are_none(num_nodes, most_parts, fewest_parts):
+    machines = {f"n{number}": Machine(3.0, 14 * GB, is_replica=number < 5) for number in range(num_nodes)}
+    job = Job(is_part=True, cores=0.4, memory_bytes=GB, able=machines)
+    placing = placed({}, {f"part/{number}": job for number in range(round(1.85 * num_nodes))}, machines, True)
+    assert fewest_parts <= sum(machines[nodes[0]].is_replica for nodes in placing.values()) <= most_parts
+    assert all(len(nodes) == 2 for nodes in placing.values())

@@ -147,6 +147,7 @@ class Placer:
         # Demands are estimates, so a district waits for memory only while the site has lost most of it.
         may_overfill = not self._presence.lacks_most_nodes()
         lagging, late = {beat.node for beat in beats if beat.lags}, self._with_late_parts()
+        replicas = {beat.node for beat in beats if beat.applied is None or beat.applied.is_replica}
         machines = {
             node: Machine(
                 cores=each.cores * each.speed,
@@ -155,6 +156,7 @@ class Placer:
                 speed=each.speed * (1 - each.stolen_share),
                 lags=node in lagging,
                 has_late_part=node in late,
+                is_replica=node in replicas,
             )
             for node, each in usages.items()
         }

@@ -67,6 +67,7 @@ _JUST_WOKEN_S = 5.0
 FULL_SHARE = 0.6
 """Machines that are fuller than this have little to spare once one is lost."""
 _SETTLING_IN_S = 2.0  # On those, a node that is handed a seat may take this long to show that it holds it.
+_INHERITING_S = 30.0  # One that has taken a lost node's part takes no other by a handover for this long.
 
 _logger = logging.getLogger(__name__)
 
@@ -185,6 +186,8 @@ class Seats:
         self._roles = roles
         self._signs: dict[SeatName, _Sign] = {}
         self._excused_until_s = self._next_due_s = self._woken_s = -math.inf
+        self._inherited_s = -math.inf
+        """When it last took a part from a silent holder, while the machines were full."""
         self._engaged: set[SeatName] = set()
         """Those that it is claiming or holding."""
         self._won: dict[SeatName, _Won] = {}
@@ -243,7 +246,7 @@ class Seats:
             self._ready_since_s = {name: self._ready_since_s.get(name, now_s) for name in beat.ready}
             for name, since_s in self._ready_since_s.items():
                 is_meant = self._state.placing.get(name, [])[:1] == [beat.node] and name in self._signs
-                is_meant &= not self._presence.lag.is_strained(now_s)
+                is_meant = is_meant and self._has_time_for(name, now_s)
                 if is_meant and now_s - since_s >= _STEADY_S and self._damping.may_take_back(name, now_s):
                     self._offered[name] = self._signs[name].term
         elif not beat.able:
@@ -253,6 +256,14 @@ class Seats:
             self._offered[LEADER] = beat.holds[LEADER]
         if self._offered:
             self._look_again.set()
+
+    def _has_time_for(self, name: SeatName, now_s: float) -> bool:
+        """Return whether this node would do a seat's work no worse than a holder that is alive."""
+        lag, holder = self._presence.lag, self._state.seats[name].node
+        if lag.is_strained(now_s) or seat_kind(name) != LEADER:
+            return not lag.is_strained(now_s)
+        theirs = (beat for beat in self._presence.peers.beats(now_s) if beat.node == holder)
+        return not (now_s < self._inherited_s + _INHERITING_S or any(map(lag.is_outdone_by, theirs)))
 
     def _may_relieve_leader(self, now_s: float) -> bool:
         """A placing, if there is one, moves the parts of a node that lags."""
@@ -321,6 +332,7 @@ class Seats:
             self._damping.note_takeover(former.origin, former.heard_s, now_s)
             if seat_kind(claim.seat) == LEADER and self.used_share() > FULL_SHARE:
                 self._damping.note_loss_when_full(former.origin, now_s)
+                self._inherited_s = now_s if claim.origin == self._replica.origin else self._inherited_s
 
     def _note(self, name: SeatName, heard_s: float) -> None:
         if (seat := self._state.seats.get(name)) is None:

@@ -37,6 +37,8 @@ _SLOW_SPEED = 0.75  # Of the median node's. Speeds are measured to about a tenth
 # A part leaves such a node if it needs the first share of a processor there, and avoids one at the second.
 _TOO_BIG, _BIG = 0.8, 0.6
 _NODES_TO_A_LATE_ONE = 6
+# Every report and line waits for the replicas. Seats are also placed before a peak shows what the log costs.
+_REPLICA_SHARE = 0.25
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +55,7 @@ class Machine:
     lags: bool = False
     has_late_part: bool = False
     """Whether a core that holds a part there is falling behind the log."""
+    is_replica: bool = False
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -94,7 +97,7 @@ def placed(
         seat: replace(job, stays=False) if job.is_part and job.holder in lagging else job
         for seat, job in jobs.items()
     }
-    placer = _Placer(jobs, machines)
+    placer = _Placer(jobs, _sparing_replicas(machines))
     seats = sorted(jobs, key=lambda seat: (-jobs[seat].cores, seat))
     parts, districts = ([seat for seat in seats if jobs[seat].is_part is each] for each in (True, False))
     for seat in seats:
@@ -120,6 +123,16 @@ def placed(
     for seat in districts:
         placer.find_standby(seat)
     return {seat: nodes for seat, nodes in placer.placing.items() if nodes}
+
+
+def _sparing_replicas(machines: Mapping[str, Machine]) -> Mapping[str, Machine]:
+    """Return the machines with some of each replica's cores set aside, if most are no replicas."""
+    if 2 * sum(each.is_replica for each in machines.values()) >= len(machines):
+        return machines
+    return {
+        node: replace(each, cores=(1 - _REPLICA_SHARE * each.is_replica) * each.cores)
+        for node, each in machines.items()
+    }
 
 
 def _still_standing(listed: list[str], job: Job) -> list[str]:
