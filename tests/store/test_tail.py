@@ -1,6 +1,7 @@
 """A core's history has every report, whether the archive or the node's shared memory holds it."""
 
 import contextlib
+import tracemalloc
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 
 from soundfix.model.report import REPORT
+from soundfix.store.archive.reader import around, only_of
 from soundfix.store.ledger.recent import RecentReports
 from soundfix.store.ledger.tail import SharedReports, Tail
 
@@ -48,3 +50,30 @@ def test_a_busy_site_keeps_the_pages_through_some_hurried_writes_and_a_quiet_one
         busy_bytes = bytes_after(*[25_000] * 20)
         assert bytes_after(*[500] * 6, 25_000) > busy_bytes > 250_000 * REPORT.itemsize
         assert bytes_after(*[100] * 20) < 100_000
+
+
+@pytest.mark.parametrize("archived_id", [1000, 250_000, 600_000])
+def test_a_reader_of_some_arrays_never_holds_the_whole_site_s_newest_reports(archived_id):
+    reports, arrays = np.zeros(600_000, REPORT), np.array([3, 40])
+    reports["id"] = np.arange(len(reports))
+    reports["array"], reports["received_s"] = reports["id"] % 100, reports["id"] / 1000
+    own = only_of(arrays)(reports)
+
+    def read_archive(since_s, until_s, stop_id, _):
+        assert stop_id <= archived_id
+        return around(own[own["id"] < stop_id], since_s, until_s)
+
+    archive = SimpleNamespace(reports_around=read_archive)
+    with contextlib.closing(Tail(recent := RecentReports(archive, 1000), 1000)) as tail:
+        reader = SharedReports(archive, 1000, tail.path)
+        recent.add(reports[1000:].tobytes())
+        reader.next_id = 590_000
+        for _ in range(5):
+            tail.note_archived(archived_id)
+        tracemalloc.start()
+        try:
+            found, most_bytes = reader.around(0.5, 999.0, arrays), tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+    assert found["id"].tolist() == own["id"][(own["id"] >= 500) & (own["id"] < 590_000)].tolist()
+    assert most_bytes < reports.nbytes / 5

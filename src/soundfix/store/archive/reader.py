@@ -275,7 +275,7 @@ class Archive(Database):
                 self._picker = self._picker.covering(arrays)
                 on_their_ground = report_blocks.with_arrays(self.blocks, arrays)
                 new = report_blocks.read_blocks(self.blocks, test, on_their_ground, self._picker)
-                parts = list(map(sift, map(_only_of(arrays), itertools.chain(old, new))))
+                parts = list(map(sift, map(only_of(arrays), itertools.chain(old, new))))
         return report_blocks.in_order_of_id(parts)
 
     def first_id_since(self, received_s: float, stop_id: int) -> int:
@@ -320,7 +320,7 @@ class Archive(Database):
             times_s = reports["array_time_s"]
             old = frozen.reports_at(times_s, times_s) if (frozen := self.frozen()) else ()
             blocks = itertools.chain(old, report_blocks.read_possible_originals(self.blocks, reports))
-            rows = join(list(map(_only_of(reports["array"]), blocks)), REPORT)
+            rows = join(list(map(only_of(reports["array"]), blocks)), REPORT)
         return rows.compress(among(rows, reports))
 
     def copies(self, owner: int, first_id: int, stop_id: int) -> Iterator[Table]:
@@ -497,7 +497,7 @@ def around(reports: Table, since_s: float, until_s: float) -> Table:
     return reports.compress(received | heard)
 
 
-def _only_of(arrays: Ints) -> Callable[[Table], Table]:
+def only_of(arrays: Ints) -> Callable[[Table], Table]:
     """Return what picks the reports of these arrays from any others."""
     is_wanted = np.append(np.bincount(arrays) > 0, False)
     return lambda rows: rows_of(rows, np.flatnonzero(is_wanted.take(rows["array"], mode="clip")))

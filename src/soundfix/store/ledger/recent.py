@@ -28,7 +28,7 @@ class AllReports(ABC):
         """Return the reports with first_id <= id < stop_id."""
 
     def around(self, since_s: float, until_s: float, arrays: Ints | None = None) -> Table:
-        """Do as `Archive.reports_around`, but give the newest reports of other arrays too."""
+        """Do as `Archive.reports_around`, but perhaps give the newest reports of other arrays too."""
         older = self._archive.reports_around(since_s, until_s, self.first_id, arrays)
         return join([older, around(self.by_id(self.first_id, self.next_id), since_s, until_s)], REPORT)
 

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import numpy as np
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.report import REPORT
-from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.reader import Archive, around, only_of
 from soundfix.store.ledger.recent import AllReports, RecentReports
 from soundfix.store.schema.blocks import join
 
@@ -26,6 +26,7 @@ _WRITES_KEPT = 4
 # After so many reports in so many writes, the ring soon comes round again, and so keeps its pages. A few
 # writes would not tell, since an epoch or a takeover brings several at once.
 _BUSY_REPORTS, _BUSY_WRITES = 2**18, 20
+_SIFTED_REPORTS = 2**15  # A reader of some arrays holds so many of the whole site's at once.
 
 
 class Tail:
@@ -86,6 +87,17 @@ class SharedReports(AllReports):
     def by_id(self, first_id: int, stop_id: int) -> Table:
         return self.stored(first_id, min(stop_id, self.next_id))
 
+    def around(self, since_s: float, until_s: float, arrays: Ints | None = None) -> Table:
+        if arrays is None or self.first_id >= self.next_id:
+            return super().around(since_s, until_s, arrays)
+        # A job may begin long after it was given. The archive then has more, and can read it by ground.
+        with Path(self.tail).open("rb", buffering=0) as file:
+            first_id = min(max(self.first_id, _kept_id(file.fileno())), self.next_id)
+        parts, own = [self._archive.reports_around(since_s, until_s, first_id, arrays)], only_of(arrays)
+        for start in range(first_id, self.next_id, _SIFTED_REPORTS):
+            parts.append(around(own(self.by_id(start, start + _SIFTED_REPORTS)), since_s, until_s))
+        return join(parts, REPORT)
+
     def stored(self, first_id: int, stop_id: int) -> Table:
         """Return reports that the node has applied. Another part's line may list some beyond `next_id`."""
         recent = np.zeros(0, REPORT)
@@ -95,11 +107,15 @@ class SharedReports(AllReports):
                 recent = np.empty(stop_id - start, REPORT)
                 for first, stop in _runs(start, stop_id):
                     os.preadv(file.fileno(), [recent[first - start : stop - start].data], _offset(first))
-                kept_id = np.frombuffer(os.pread(file.fileno(), _ID_BYTES, 0), np.int64).item()
+                kept_id = _kept_id(file.fileno())
             recent = recent[max(kept_id - start, 0) :]
         if max(first_id, 0) >= stop_id - len(recent):
             return recent
         return join([self._archive.reports_by_id(max(first_id, 0), stop_id - len(recent)), recent], REPORT)
+
+
+def _kept_id(file: int) -> int:
+    return int(np.frombuffer(os.pread(file, _ID_BYTES, 0), np.int64).item())
 
 
 def _offset(report_id: int) -> int:
