@@ -2,12 +2,16 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from soundfix.locate.proposal import Fix
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import OTHER_KIND
+from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.incidents import summarise
+from soundfix.site.feed.kinds import with_site_kinds
 from tests.support.locate.coincidences import QUIET
-from tests.support.locate.forest import changed, hear
+from tests.support.locate.forest import START_S, changed, hear
 from tests.support.open_bugs import open_bug, open_case
 from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
 from tests.support.site.stage import GROVE, Stage, heartbeats, held_until
@@ -111,6 +115,17 @@ def test_nor_does_a_clap_over_arrays_that_give_no_elevations(height_m, is_late):
     lines, _ = lines_of(held_until(reports, 100) if is_late else reports, calibration=FLAT, until_s=160)
     assert "gunshot" not in {line.kind for line in lines}
     assert height_m > 120 or lines[-1].may_be == "thunder"
+
+
+@pytest.mark.parametrize(("height_m", "kind"), [(120, OTHER_KIND), (0, GUNSHOT)])
+def test_a_doubted_bang_needs_less_proof_of_its_height_from_a_later_solution(height_m, kind):
+    """That solution has left out the nearest arrays, which showed the height best."""
+    old = lines_of(heard_by_flat_arrays(120), calibration=FLAT)[0][-1]
+    reports, solved = heard_by_flat_arrays(height_m)[3:], Epoch(1, FLAT)
+    joint = sound(1, reports["id"].tolist(), time_s=START_S + 60.0, kind=OTHER_KIND, is_joint=True)
+    joint = replace(joint, fix=Fix(*SPOT_M, 0.0, (25.0, 0.0, 25.0)))
+    (judged,) = with_site_kinds([joint], [old], reports, solved.clock_index.read(reports)[0], solved)
+    assert judged.kind == kind
 
 
 @pytest.mark.parametrize("late_s", [0.0, 0.05, 0.1, 0.2])

@@ -38,8 +38,11 @@ _SIGMAS, _LEAST_HEIGHT_M, _SLOPES = 2.5, 40.0, 1.5
 
 
 @kernel
-def is_aloft(ways: Table, ground_slope: float, sums: Floats) -> bool:
-    """Return whether some `WAY` rows show that their bang was well above the ground."""
+def is_aloft(ways: Table, ground_slope: float, may_be_thunder: bool, sums: Floats) -> bool:
+    """Return whether some `WAY` rows show that their bang was well above the ground.
+
+    For a bang that is already doubted as thunder, it is enough that this is the likelier reading.
+    """
     nearest, nearest_m = NO_ROW, math.inf
     for row in range(len(ways)):
         range_m = math.hypot(ways[row]["x_m"], ways[row]["y_m"])
@@ -47,7 +50,7 @@ def is_aloft(ways: Table, ground_slope: float, sums: Floats) -> bool:
             nearest, nearest_m = row, range_m
     ground_m2 = max(_LEAST_HEIGHT_M, _SLOPES * ground_slope * nearest_m) ** 2
     height_m2, sigma_m2 = _fit(ways, NO_ROW, ground_slope, sums)
-    if not height_m2 - _SIGMAS * sigma_m2 > ground_m2:
+    if not height_m2 - (0.0 if may_be_thunder else _SIGMAS) * sigma_m2 > ground_m2:
         return False
     # The nearest array says most, but it may have missed the onset, so the others must agree.
     height_m2, _ = _fit(ways, nearest, ground_slope, sums)

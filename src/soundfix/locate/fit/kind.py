@@ -144,4 +144,4 @@ def kind_of_track(laws: Record, memory: Memory, track: Record, was_shot: bool) -
         way["x_m"], way["y_m"] = heard["x_m"] - source[0], heard["y_m"] - source[1]
         way["length_m"] = speed_mps * (heard["time_s"] - source[3])
         way["variance_m2"] = speed_mps**2 * heard["clock_var"] + heard["position_var"]
-    return OTHER_KIND if is_aloft(ways, laws["ground_slope"], scratch["way_sums"]) else kind
+    return OTHER_KIND if is_aloft(ways, laws["ground_slope"], False, scratch["way_sums"]) else kind

@@ -59,7 +59,9 @@ def with_site_kinds(
         (start, stop, commonest, _, was_shot, _, _, _, kind, is_engine), each = row, proposals[place]
         if is_engine:
             judged[place] = replace(each, sort=Sort.LASTING)
-        elif needs_ground(commonest, kind, was_shot) and _was_aloft(each, reports[start:stop], solved):
+        elif needs_ground(commonest, kind, was_shot) and _was_aloft(
+            each, olds[place], reports[start:stop], solved
+        ):
             # The doubt stays with its event, since the estimator may bend the map until a clap fits it.
             judged[place] = replace(each, kind=commonest, may_be=MayBe.THUNDER)
         elif kind != each.kind:
@@ -79,22 +81,23 @@ def warm_up_kinds() -> None:
     """Compile, or load from the cache, the code that judges bangs."""
     found = Calibration()
     _judge(np.zeros(0, _BANG), np.zeros(0, REPORT), np.zeros(0, np.int64), found.clocks, found.placements)
-    _is_aloft(np.zeros(0, WAY), 0.0)
+    _is_aloft(np.zeros(0, WAY), 0.0, False)
 
 
-def _was_aloft(bang: Proposal, reports: Table, solved: Epoch) -> bool:
+def _was_aloft(bang: Proposal, old: Location | None, reports: Table, solved: Epoch) -> bool:
     read, fix, time_s = read_by_map(reports, solved), bang.fix, bang.time_s
     assert fix is not None
     ways, speed_mps = np.empty(len(read), WAY), read["speed_mps"]
     ways["x_m"], ways["y_m"] = (read["position_m"][:, :2] - (fix.x_m, fix.y_m)).T
     ways["length_m"] = speed_mps * (read["time_s"] - time_s)
     ways["variance_m2"] = (speed_mps * read["clock_sigma_s"]) ** 2 + read["position_sigma_m"] ** 2
-    return _is_aloft(ways, float(solved.calibration.noise.ground_slope))
+    may_be_thunder = old is not None and old.may_be == MayBe.THUNDER
+    return _is_aloft(ways, float(solved.calibration.noise.ground_slope), may_be_thunder)
 
 
 @brief
-def _is_aloft(ways: Table, ground_slope: float) -> bool:
-    return is_aloft(ways, ground_slope, np.empty(SUMS_SHAPE))
+def _is_aloft(ways: Table, ground_slope: float, may_be_thunder: bool) -> bool:
+    return is_aloft(ways, ground_slope, may_be_thunder, np.empty(SUMS_SHAPE))
 
 
 @brief
