@@ -23,6 +23,8 @@ _REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
 _SAMPLED_REPORTS = 80  # So many for each array give the estimator its sightings of a spell.
 _MOST_REPORTS = 400_000
 _TALLY_S = 60.0
+# A name with no tie is idle if it has heard no sound, and has under this share of a tied array's heartbeats.
+_IDLE_SHARE = 0.25
 # At this rate of reports from each array, sounds overlap too often to tell apart by times alone, and a vote
 # on headings has its reports in about a minute. It is measured over the next span.
 _RUSH_HZ = 0.2
@@ -44,6 +46,7 @@ class Traffic:
         """By the minute of their receipt: the reports that are no heartbeats."""
         self._sounded_s = np.zeros(0)
         """By array: the receipt of its last."""
+        self._beats_by_array, self._num_idle = np.zeros(0, np.int64), 0
 
     @property
     def recent(self) -> Table:
@@ -65,18 +68,24 @@ class Traffic:
         """How many of the names that have reported are arrays.
 
         A name that was garbled on the air reports only once. So does an array at first, and those with ties
-        show for what share of the arrays that is still so.
+        show for what share of the arrays that is still so. Other false names show by falling silent.
         """
+        most = len(self.heard) - self._num_idle
         if len(self._heard_again) == len(self.heard):
-            return len(self.heard)
+            return most
         again = len(self._tied & self._heard_again)
         if again < max(FEWEST_ARRAYS, len(self._tied) / 2):
-            return len(self.heard)
-        return min(len(self.heard), len(self._heard_again) * len(self._tied) // again)
+            return most
+        return min(most, len(self._heard_again) * len(self._tied) // again)
 
     def set_tied(self, arrays: Iterable[int]) -> None:
         """Say which of the arrays that have reported have ties."""
-        self._tied = set(arrays)
+        self._tied, self._num_idle = set(arrays), 0
+        if len(self._tied) >= FEWEST_ARRAYS and len(self.heard) > len(self._tied):
+            beats = widened(self._beats_by_array, max(self.heard) + 1)
+            is_idle = (beats > 0) & (beats < _IDLE_SHARE * np.median(beats[tied := list(self._tied)]))
+            is_idle[tied] = is_idle[np.flatnonzero(self._sounded_s)] = False
+            self._num_idle = int(is_idle.sum())
 
     def observe(self, reports: Table) -> None:
         if not len(reports):
@@ -86,7 +95,9 @@ class Traffic:
             self._heard_again.update(self.heard.intersection(arrays), np.flatnonzero(counts > 1).tolist())
             self.heard.update(arrays)
         self._recent.append(reports, capacity := min(_REPORTS_PER_ARRAY * len(self.heard), _MOST_REPORTS))
-        self._beats.append(reports.compress(reports["kind"] == HEARTBEAT_KIND), capacity)
+        self._beats.append(beats := reports.compress(reports["kind"] == HEARTBEAT_KIND), capacity)
+        self._beats_by_array = widened(self._beats_by_array, max(len(self._beats_by_array), len(counts)))
+        np.add.at(self._beats_by_array, beats["array"], 1)
         self.next_id = int(reports["id"][-1]) + 1
         self.first_s = min(self.first_s, float(reports["received_s"][0]))
         sounded_s = reports["received_s"][reports["kind"] != HEARTBEAT_KIND]
