@@ -53,7 +53,8 @@ But against the *level* ranges, the nearest arrays of a clap were 30 to 400 m la
 | By 2.5 sigmas | Two were left. In each only the nearest array was late, and one was a real clip's shot. |
 | **By 2.5 sigmas, and still over the ground without the nearest array** | Chosen. None of about 5,500 lines of the gate's worlds was flagged, nor any shot of the worlds with claps or with real clips. |
 
-That alone still let the estimator promote a clap later, after it had bent a young map to fit it. So the line also says `thunder`, which stays with its event. To forbid such a promotion would
+That alone still let the estimator promote a clap later, after it had bent a young map to fit it. So the line also says `thunder`, which stays with its event. A doubted bang is then aloft
+if that is merely the likelier reading, which took the claps that alert over flat arrays from 18 of 96 to 9. To forbid such a promotion altogether would
 lose a real shot whose first fix was too vague for its level to count. The figures are in [the bug's record](bugs/near-thunder-alerts-at-flat-arrays.md).
 
 ## What it costs, and what is left

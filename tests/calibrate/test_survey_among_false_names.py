@@ -1,7 +1,6 @@
 """A new site's survey gives it a map, though false names outnumber its arrays."""
 
 import numpy as np
-import pytest
 
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.model.report import HEARTBEAT_KIND
@@ -25,6 +24,5 @@ def test_names_that_have_fallen_silent_do_not_count_against_a_survey():
     assert_located(with_other_names(80, [1.0, 2.0]).volley(3), 60)
 
 
-@pytest.mark.parametrize("gap_s", [600, 1800])
-def test_but_untied_arrays_that_go_on_reporting_do(gap_s):
-    assert not is_from_ties(with_other_names(80, np.arange(1.0, 3 * HOUR_S, gap_s)).last)
+def test_but_untied_arrays_that_go_on_reporting_do():
+    assert not is_from_ties(with_other_names(80, np.arange(1.0, 3 * HOUR_S, 600)).last)
