@@ -10,5 +10,6 @@
   All 192 loud shots of those worlds still alert with no caution, though no array called any a gunshot.
 - **Cost:** The fit takes 5 to 9 µs for 20 reports, and is made only when a loud bang with `other` labels is about to be promoted. A shot from a tower or a lone crag, far above all its near arrays, needs `gunshot` labels.
 - **Left:** A clap under about 150 m up is late by too little, above all if its fix has left the nearest arrays out. Thunder from beyond the arrays has no near hearer, and thunder that most arrays call a shot is not asked.
+  The storm of real clips (`bench.audio.alerts --thunder --flat`) has mostly such thunder, and hardly changed. Of 54 claps a minute apart, 7 alert for 8, all with the caution. Played 700 s apart, 4 still alert, 3 with none.
   The script that found the bug allows one alert in 16 claps, and still gets two. Both claps were 120 m up, and both alerts say that they may be thunder.
 - **Tests:** `test_nor_does_a_clap_over_arrays_that_give_no_elevations` in `tests/site/test_kinds.py`, whose last case is expected to fail, and the two after it.
