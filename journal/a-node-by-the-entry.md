@@ -17,6 +17,8 @@ between runs. So **figures in one row ran at the same moment**, once each, and o
 
 The floor at 260,000 arrays was put at 0.19. **That is a fifth off, and far from it.** The row of 130,000 came before the quicker copy of bytes.
 
+Fernmoor was run live once, side by side with 0.8.0, and with the session's other changes. Its lines' median wait was 52 ms for 50, and the slowest 1% 225 for 258. Acknowledgements took 20 ms in both, and the nodes 0.74 of a core for 0.77.
+
 ## What each change gained
 
 | Change | Gain by itself |
@@ -94,5 +96,8 @@ That is 0.14 of a core at any size above 6,000 arrays, or 14 µs a report at the
 
 **A gatherer's machine that is very slow** costs every node. On twenty machines the host took a third of one, and its node fell behind the log while its etcd still led. All others then appended for themselves, and made 200 entries a second
 for about 115. There is no second gatherer, since their writes would pass through the same etcd member. The lead must move.
+
+**The window of live reports** holds half a second of what a node has lately stored, so it opens only while a commit takes less than that. In the same run beats took 0.23 to 0.49 s, and the load began as a step. Every node
+refused reports within 8 s, while its window was still small. The window was not widened, since it is what keeps beats prompt on a slow log.
 
 **On full machines the wait is the append's.** Twelve machines with 10 to 25% idle gave appends of 99 ms and acknowledgements of 130. With a third idle they gave 14 and 45. So the bundler and the relay add about 30 ms in both, and the rest is waiting for processors.
