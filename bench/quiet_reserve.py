@@ -62,7 +62,7 @@ def make_world(options):
     return stage, delivered[is_sent & ~is_lost]
 
 
-async def play(stage, delivered, cluster):
+async def play(stage, delivered, cluster, lags_s):
     arrays, due_s = delivered["detection"]["array"], stage.start_unix_s + delivered["received_s"]
     async with sending(
         "gateways", Destination(urls=tuple(cluster.urls), token=cluster.tokens["device"])
@@ -72,6 +72,7 @@ async def play(stage, delivered, cluster):
             lines = report_lines(stage, delivered[piece], received=False).splitlines(True)
             for at_s, array, line in zip(due_s[piece].tolist(), arrays[piece].tolist(), lines, strict=True):
                 await asyncio.sleep(at_s - time.time())
+                lags_s.append(time.time() - at_s)
                 await to.take(
                     [Due(at_s, int(stage.fleet.devices["gateway"][array]), stage.fleet.names[array], line)]
                 )
@@ -160,7 +161,7 @@ async def measure(options, stage, delivered, cluster):
         timeline.keep(site, options.folder / record.TIMELINE, every_s=options.look_s),
     )
     async with running(*watching), asyncio.TaskGroup() as tasks:
-        playing = tasks.create_task(play(stage, delivered, cluster))
+        playing = tasks.create_task(play(stage, delivered, cluster, lags_s := []))
         await print_costs(
             "While arrays are first heard", pids, start_s + options.shots_from - options.silence
         )
@@ -168,6 +169,7 @@ async def measure(options, stage, delivered, cluster):
         await print_costs("With sounds", pids, start_s + options.shots_from + options.shooting)
         await asyncio.sleep(TAIL_S)
         playing.cancel()
+    print(f"The player was at most {max(lags_s):.1f} s late, and {lags_s[-1]:.1f} s at the end.")
     print_shots(stage, delivered, seen)
     return start_s
 
