@@ -8,36 +8,23 @@ import subprocess
 import sys
 from contextlib import closing
 
-import numpy as np
 import psutil
 import pytest
 
 from soundfix.cluster.forking import Forked
 from soundfix.cluster.helpers import Helper, Stream
 from soundfix.cluster.roles.worker import CALIBRATOR, WorkerEnded, start_process
+from tests.support.cluster.forked_jobs import describe, end, have_a_child, wait_for_ever
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.sites import eventually, group_is_gone
 
-
-def end(_, how):
-    if how == "raises":
-        raise ValueError("on purpose")
-    if how == "aborts":
-        os.kill(os.getpid(), signal.SIGTERM)
-    if how == "exits":
-        sys.exit(3)
+JOBS = "tests.support.cluster.forked_jobs"
 
 
 @pytest.mark.parametrize(("how", "code"), [("returns", 0), ("raises", 1), ("exits", 3), ("aborts", -15)])
 def test_a_child_tells_how_it_ended_and_writes_to_its_parents_log(how, code, capfd):
     assert Forked("soundfix test", end, how).wait() == code
     assert ("ValueError: on purpose" in capfd.readouterr().err) == (how == "raises")
-
-
-def describe():
-    own = psutil.Process()
-    yield os.environ.get("SOUNDFIX_TEST"), os.getcwd(), os.umask(0), os.getpgrp(), own.cmdline()[0]
-    yield own.num_fds()
 
 
 def test_a_child_has_its_parents_present_surroundings_and_none_of_its_siblings_sockets(tmp_path, monkeypatch):
@@ -58,15 +45,6 @@ def test_a_parent_whose_folder_has_been_deleted_still_has_children(tmp_path, mon
     monkeypatch.chdir(folder)
     folder.rmdir()
     assert Forked("soundfix test", end, "returns").wait() == 0
-
-
-def wait_for_ever(_):
-    signal.pause()
-
-
-def have_a_child(pipe):
-    pipe.send((own := Helper(wait_for_ever)).process.pid)
-    own.process.wait()
 
 
 def test_a_paused_grandchild_ends_with_its_killed_parent():
@@ -109,37 +87,24 @@ def run_python(code, **options):
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment, **options)
 
 
-LOADS = []
-
-
-def load():
-    LOADS.append(np.random.random())
-
-
-def count_loads():
-    yield len(LOADS)
-
-
 def test_a_server_loads_again_for_later_children():
     code = f"""if True:
-        from {__name__} import Stream, count_loads
+        from soundfix.cluster.helpers import Stream
+        from {JOBS} import count_loads
         from soundfix.cluster.forking import fork_server
-        fork_server.start("{__name__}")
+        fork_server.start("{JOBS}")
         before = next(Stream(1, count_loads))
         fork_server.load_again()
         print(before, next(Stream(1, count_loads)))"""
     assert run_python(code).communicate()[0] == "1 2\n"
 
 
-def draw():
-    yield np.random.random()
-
-
 def test_children_draw_different_numbers():
     code = f"""if True:
-        from {__name__} import Stream, draw
+        from soundfix.cluster.helpers import Stream
+        from {JOBS} import draw
         from soundfix.cluster.forking import fork_server
-        fork_server.start("{__name__}")
+        fork_server.start("{JOBS}")
         print(next(Stream(1, draw)) != next(Stream(1, draw)))"""
     assert run_python(code).communicate()[0] == "True\n"
 
@@ -154,7 +119,7 @@ def test_nobody_waits_for_a_server_that_cannot_start():
 
 def test_a_paused_server_and_its_paused_children_end_with_their_killed_owner():
     code = f"""if True:
-        from {__name__} import Helper, wait_for_ever
+        from {JOBS} import Helper, wait_for_ever
         print((child := Helper(wait_for_ever)).process.pid, flush=True)
         child.process.wait()"""
     with run_python(code, start_new_session=True) as owner:
