@@ -46,6 +46,10 @@ Two things in the placing made that worse. Neither change was measured at that s
 | Three of the five replicas were the fullest machines. Seats are placed on an idle site, before etcd's 0.3 to 0.5 of a core shows. | Where most nodes are no replicas, a quarter of each replica's spare cores is set aside. |
 | One of them took back two parts that it had been too slow for, within a second of inheriting the leader's. All three were then 1 to 2 s late for 45 s. | A node takes no part from a plainly quicker machine. On full machines it also takes none for 30 s after it has inherited one. |
 
+A warm standby also locates by itself what its holder has not passed in 1.5 s, at three times the cost. By that run's profile this was about an eighth of the cores' time, just when the machines had none.
+A false suspicion did the same for 1.5 s, and now does so only until the holder's next line. Keeping reports back for longer would leave no standby ready to relieve a late holder.
+Running standbys below holders may be the better cure. It could not be tried on such machines, and a starved standby makes a slow takeover, so it was left.
+
 Minutes after that run's load, corrections of misread events still made steps of 1 to 3 s. Probably they read the feed round late reports' receipts at once, but the trace's stacks were too short to show it.
 
 ## The size of a part

@@ -135,6 +135,18 @@ def test_a_false_alarm_does_no_harm_to_a_later_takeover(world):
     assert_as_good(run, whole)
 
 
+@pytest.mark.parametrize("is_alive", [False, True])
+def test_a_false_alarm_ends_with_the_holder_s_next_lines(world, is_alive):
+    run = begun(world)
+    run.stand_by(0)
+    run.until(10)
+    run.standbys[0].expect_to_lead()
+    run.until(10 + 0.4 * is_alive)
+    run.leaders.clear()
+    run.until(11)
+    assert (len(run.standbys[0]._tracks.waiting) > 100) == is_alive
+
+
 def test_a_heavy_part_publishes_fewer_lines_with_the_same_first_and_last_ones(world, monkeypatch):
     sifted = begun(world)
     sifted.until(END_S + 60)

@@ -296,6 +296,8 @@ class Site:
 
     def expect_to_lead(self) -> None:
         """Say that the holder has fallen silent. A warm core then locates the reports that it kept back."""
+        if self._tracks.told:
+            self._follow_leader()  # Lines from before its silence are no sign of life.
         self._tracks.stop_waiting(self._time.now_s)
 
     def stand_by(self) -> None:

@@ -119,7 +119,10 @@ class Tracks:
     ) -> None:
         """Give a warm core the feed's new lines. At first it is given all those of the reports that wait."""
         if self.told:
+            passed_id = self.told.passed_id
             self.told.add(lines, is_home)
+            if self.told.passed_id > passed_id:
+                self._waits_from_s = -math.inf  # The holder is alive after all.
         elif len(self.waiting):
             self.told = ToldLines(self.locator.new_number)
             since_s = max(self.reached_s(now_s), now_s - REREAD_S) - CUT_SHORT_S
@@ -144,7 +147,7 @@ class Tracks:
         )
 
     def stop_waiting(self, now_s: float) -> None:
-        """Keep nothing back for a while, since the holder may be lost."""
+        """Keep nothing back for a while, or until the holder's next line, since it may be lost."""
         self._waits_from_s = now_s + _LONGEST_KEPT_S
 
     def skip(self, now_s: float) -> None:
