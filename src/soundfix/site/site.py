@@ -40,6 +40,7 @@ from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.parts.lateness import Lateness
 from soundfix.site.parts.local_history import LocalHistory
 from soundfix.site.parts.prepared import Prepared
+from soundfix.site.parts.reading_back import ReadingBack
 from soundfix.site.parts.receipt_time import ReceiptTime
 from soundfix.site.parts.rereading import REPLAY_S, REREAD_S, recent_past, standby_replay_s
 from soundfix.site.parts.tracks import CUT_SHORT_S, Tracks
@@ -51,10 +52,6 @@ _FIRST_STEP_PARTS = 4  # A term's first step is so much shorter, since it ends a
 _CHORES_S = 1.0
 _LOOK_S = 5.0  # between a warm standby's looks at history, each of which unpacks the whole site's state
 _FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
-_READS_A_STEP = 3  # Each takes 3 ms.
-_LONGEST_PUT_OFF_S = (
-    12.0  # The largest site's past is read by then, and bursts are kept for over twice as long.
-)
 _NO_EPOCH = Epoch(0, Calibration())
 _NO_REPORTS = np.zeros(0, REPORT)
 
@@ -100,8 +97,6 @@ class Site:
         self._duty, self._lateness = Duty(), Lateness()
         self._is_catching_up = False
         """Whether it has just begun to lead a heavy load, or reports have waited ever since."""
-        self._lacks_past_s = math.inf
-        """Since when it has been reading back in the feed, or since it began to lead if that is later."""
         self._time = ReceiptTime()
         self._chores_s = self._followed_s = self._looked_s = -math.inf
         self._chores: Iterator[bool] | None = None
@@ -113,6 +108,7 @@ class Site:
             _NO_EPOCH, self.ground, Regions(_NO_EPOCH), {}, None, self._tracks.setting, None
         )
         self._published = Published(self._history)
+        self._reading_back = ReadingBack(self._published)
         self._own_regions = OwnRegions(self.ground.part)
         self._read_ties: Callable[[], Iterable[Tie]] = tuple
         self._checkpoint: bytes | None = None
@@ -284,7 +280,7 @@ class Site:
         self._monitor.witness(caught_up, self._epoch)
         self._tracks.told = None
         self._lateness.judge_afresh()
-        self._lacks_past_s = math.inf
+        self._reading_back = ReadingBack(self._published)
         jobs = Jobs(self._history, self._executor, self._workers, self._epoch)
         self._leader = Leader(
             self._roster, self.ground, jobs, self._labels, self._spans, self._published, self._tracks
@@ -358,19 +354,10 @@ class Site:
         if leader:
             leader.publish(self._proposals, is_heavy=self._duty.is_heavy)
             self._proposals = []
-        self._read_back(now_s)
+        if not (self.is_cold or self._is_catching_up):
+            self._reading_back.step(now_s, is_behind=self._tracks.is_behind(self._time.now_s))
         self._do_chores(now_s)
         return leader.finish(now_s, self._tracks.reached_s(self._time.now_s), self.timer) if leader else None
-
-    def _read_back(self, now_s: float) -> None:
-        """Make the part's last minutes of the feed cheap to read, mostly in time that it has to spare."""
-        if self.is_cold or self._is_catching_up:
-            return
-        is_behind = self._tracks.is_behind(self._time.now_s)
-        if any(self._published.read_back(now_s) for _ in range(1 if is_behind else _READS_A_STEP)):
-            self._lacks_past_s = math.inf
-        else:
-            self._lacks_past_s = min(self._lacks_past_s, now_s)
 
     def _has_caught_up(self) -> bool:
         return self._chores_s >= self._time.received_s and not (self._chores or len(self._tracks.waiting))
@@ -503,9 +490,7 @@ class Site:
         yield True
         states = self._monitor.mark(states, self._time.now_s, epoch)
         yield True
-        # Whether a burst needs a line may turn on minutes of the feed, which live sounds must not wait for.
-        awaits_past = self._lacks_past_s <= now_s < self._lacks_past_s + _LONGEST_PUT_OFF_S
-        if self._leader and not (self._is_catching_up or awaits_past):
+        if self._leader and not (self._is_catching_up or self._reading_back.is_awaited(now_s)):
             self._leader.tell_unplaced(self._bursts, self._places, now_s, self.timer)
             yield True
         if self._leader:
