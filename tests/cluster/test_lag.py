@@ -114,6 +114,19 @@ def busy(count):
     return nodes
 
 
+@pytest.mark.parametrize(
+    ("count", "num_late", "num_shedding"), [(3, 1, 1), (6, 2, 1), (11, 4, 2), (20, 6, 4)]
+)
+def test_a_few_late_nodes_send_their_gateways_to_busy_ones_and_nothing_else(count, num_late, num_shedding):
+    nodes = busy(count)
+    late = list(nodes.lags)[-num_late:]
+    assert nodes.run(5, lambda name: 0.6 if name in late else PROMPT_S) == []
+    assert len(first := nodes.shedding()) == num_shedding and set(first) <= set(late) == nodes.delaying
+    for _ in range(50):  # They are relieved, and the others are late in turn.
+        assert nodes.run(1, lambda name: PROMPT_S if name in first else 0.6 if name in late else 0.1) == []
+        assert nodes.shedding() == first
+
+
 @pytest.mark.parametrize("count", [3, 6, 12])
 @pytest.mark.parametrize("slow_s", [0.25, 0.6, 3.0])
 def test_nothing_leaves_a_busy_node_when_all_are_slow_or_the_log_stalls(count, slow_s):
@@ -134,6 +147,8 @@ def test_a_node_does_not_wait_for_its_beat_to_learn_that_it_is_late():
     nodes.behind_s = {"n3": 2.0}
     nodes.run(1.5, lambda name: 5.0 if name == "n3" else PROMPT_S)
     assert nodes.delaying == {"n3"}
+    nodes.run(1.5, lambda _: PROMPT_S)
+    assert nodes.shedding() == ["n3"]
 
 
 def test_a_beat_that_is_only_lost_moves_nothing():

@@ -151,8 +151,12 @@ class Lag:
             self._delaying_s = now_s
         takers = [beat for beat in others if beat.clock_s is not None and not beat.lags]
         self._may_shed = _have_room(takers, late_s)
-        if self.is_strained(now_s) and (self.lags or self._may_shed):
-            self._lagging.renew(now_s)
+        num_prompt = sum(not beat.sheds_gateways and beat.round_trip_s <= late_s for beat in takers)
+        if self.is_strained(now_s):
+            if self.sheds_gateways or num_prompt >= _LEAST_TAKERS:
+                self._shedding.renew(now_s)
+            if self.lags or self._may_shed:
+                self._lagging.renew(now_s)
         self._take_places(name, others, now_s)
 
     def _take_places(self, name: str, others: Sequence[Beat], now_s: float) -> None:
