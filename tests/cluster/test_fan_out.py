@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+from types import SimpleNamespace
 
 import pytest
 
@@ -54,6 +55,19 @@ def test_workers_share_the_followers_of_a_busy_log_and_outlast_one(tmp_path, mon
                 assert positions == list(range(first + 1, positions[-1] + 1))
 
     asyncio.run(test())
+
+
+def test_only_the_workers_of_a_follower_on_a_slow_machine_move(monkeypatch):
+    monkeypatch.setattr(fan_out, "_MEASURED_OVER_S", 0.0)
+    leader, *followers = members = [SimpleNamespace(address=address) for address in "abcde"]
+
+    def homes(*slow):
+        chosen = [fan_out.FanOut().follower(members, leader, rank, 9, 10**12, slow) for rank in range(9)]
+        return "".join(each.address if each else "-" for each in chosen)
+
+    assert homes() == "bcdebcdeb"
+    assert homes(followers[1]) == "bddebedeb"
+    assert homes(*followers) == "-" * 9
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it takes a privilege")

@@ -157,6 +157,18 @@ def test_a_beat_that_is_only_lost_moves_nothing():
     assert not nodes.shedding() and not nodes.delaying
 
 
+def test_a_machine_that_is_much_slower_than_most_is_shunned_for_a_minute():
+    nodes = busy(12)
+    own, slow = nodes.lags["n0"], nodes.lags["n3"]
+    assert own.slow_others(nodes.now_s) == []
+    slow.pause_s = 0.05
+    nodes.run(1, lambda _: PROMPT_S)
+    slow.pause_s = 0.02
+    for duration_s, shunned in ((50, ["n3"]), (15, [])):
+        nodes.run(duration_s, lambda _: PROMPT_S)
+        assert own.slow_others(nodes.now_s) == shunned
+
+
 def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, tmp_path):
     with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
         cluster.start()

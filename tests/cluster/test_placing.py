@@ -38,3 +38,9 @@ def test_the_lead_leaves_a_slow_machine_and_is_not_given_to_one():
     assert better_place(lagging, {"a": LEADING}) == "a"
     assert better_place(LEADING, {"b": slow, "c": lagging}) is None
     assert better_place(slow, dict.fromkeys("bc", Burden(FAST_S, [], pause_s=0.02))) is None
+
+
+def test_the_lead_leaves_a_slow_machine_also_when_most_replicas_are_on_such():
+    slow, quick = Burden(FAST_S, [], pause_s=0.03), Burden(FAST_S, ["leader"], pause_s=0.003)
+    assert better_place(slow, {"b": slow, "c": slow, "d": slow, "e": quick}) == "e"
+    assert better_place(quick, dict.fromkeys("bcde", slow)) is None

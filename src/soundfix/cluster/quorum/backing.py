@@ -215,7 +215,8 @@ class Replicated:
         joining = self._voter is not None and self._voter.joining
         needs_after = self._refiller.fetching or (archived if self.seats() is None else self._folder.synced)
         seats = self.seats() if self._voter is not None and not joining else None
-        burden = None if seats is None else Burden(self._disk.sync_s, seats, self.lag.pause_s, self.lag.lags)
+        slowness = self.lag.pause_s, self.lag.sheds_gateways
+        burden = None if seats is None else Burden(self._disk.sync_s, seats, *slowness)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
         known = self._folder.taken_up, self._replicas.listed, served, *self._lacks()
@@ -384,7 +385,9 @@ class Replicated:
         if self._voter is None:
             rank = sum(node.name < self._name for node in self._replicas.workers)
             place = rank, len(self._replicas.workers) + 1, self._logged_bytes()
-            return self._fan_out.follower(self._replicas.members, self._etcd_leader(), *place)
+            names = self.lag.slow_others(time.monotonic())
+            slow = [member for member, name in self._names.items() if member and name in names]
+            return self._fan_out.follower(self._replicas.members, self._etcd_leader(), *place, slow)
         stays = not self._peers.links.is_too_long(self._voter.member.election_timeout_s)
         return self._home if stays and self._disk.is_quick else None
 

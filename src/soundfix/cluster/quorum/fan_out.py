@@ -2,11 +2,12 @@
 
 That is the leader, so that no follower's failure holds a worker up. But the leader would send the largest
 site's workers 135 MB a second, which takes most of its machine. So the workers of a busy log are shared among
-the followers. `Quorum` leaves one that is lost or late. See journal/the-log-on-twenty-nodes.md.
+the followers, but for any on a slow machine. `Quorum` leaves one that is lost or late.
+See journal/the-log-on-twenty-nodes.md.
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from soundfix.store.log.etcd_quorum import Member
 
@@ -21,7 +22,13 @@ class FanOut:
         self._measured_s, self._num_bytes, self._is_busy = time.monotonic(), 0, False
 
     def follower(
-        self, members: Sequence[Member], leader: Member | None, rank: int, num_workers: int, num_bytes: int
+        self,
+        members: Sequence[Member],
+        leader: Member | None,
+        rank: int,
+        num_workers: int,
+        num_bytes: int,
+        slow: Collection[Member] = (),
     ) -> Member | None:
         """Return the member for the worker of this rank, which has read so many bytes. None is the leader."""
         if (span_s := time.monotonic() - self._measured_s) >= _MEASURED_OVER_S:
@@ -30,4 +37,8 @@ class FanOut:
             self._is_busy = num_workers * (num_bytes - self._num_bytes) > most
             self._measured_s, self._num_bytes = time.monotonic(), num_bytes
         followers = sorted((each for each in members if each is not leader), key=lambda each: each.address)
-        return followers[rank % len(followers)] if self._is_busy and followers else None
+        if not self._is_busy or not (quick := [each for each in followers if each not in slow]):
+            return None
+        # Only the workers of a slow follower move.
+        turn, place = divmod(rank, len(followers))
+        return followers[place] if followers[place] in quick else quick[(place + turn) % len(quick)]

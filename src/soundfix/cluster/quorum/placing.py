@@ -31,6 +31,7 @@ _SLOW_S = 0.010
 # An event loop is slow if it pauses for as long, and so many times as long as the median replica's. Gathering
 # makes any loop a little slower.
 _SLOW_LOOP_RATIO = 2.0
+_SLOWEST_LOOP_RATIO = 3.0  # Most replicas may be slow, so the limit also follows the best one's.
 # Stands for a write that was refused.
 _LONGEST_S = 60.0
 
@@ -43,7 +44,7 @@ class Burden(msgspec.Struct, frozen=True):
     seats: list[SeatName]
     pause_s: float = 0.0
     lags: bool = False
-    """Both are as its node's `Lag` has them."""
+    """These are its node's `Lag.pause_s` and `Lag.sheds_gateways`."""
 
 
 LEAVING = Burden(math.inf, [], math.inf, lags=True)
@@ -54,7 +55,11 @@ def better_place(own: Burden, others: Mapping[str, Burden]) -> str | None:
     """Returns the replica that should take over from the one that leads, if any."""
     burdens = own, *others.values()
     slow_s = max(_SLOW_S, _SLOW_RATIO * min(burden.sync_s for burden in burdens))
-    slow_loop_s = max(_SLOW_S, _SLOW_LOOP_RATIO * statistics.median_low(burden.pause_s for burden in burdens))
+    usual_s, least_s = (
+        statistics.median_low(pauses_s := [burden.pause_s for burden in burdens]),
+        min(pauses_s),
+    )
+    slow_loop_s = max(_SLOW_S, min(_SLOW_LOOP_RATIO * usual_s, _SLOW_S + _SLOWEST_LOOP_RATIO * least_s))
 
     def weight(burden: Burden) -> tuple[bool, ...]:
         is_slow = burden.lags or burden.pause_s > slow_loop_s

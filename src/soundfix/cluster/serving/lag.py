@@ -47,6 +47,7 @@ _FIRST_RELIEF_S, _LONGEST_RELIEF_S = 60.0, 960.0
 _STRAINED_S = 3.0
 # After so long with no beat, the others may tell of round trips from before the outage for so long.
 _OUTAGE_S, _RETURNING_S = 10.0, 20.0
+_SHUNNED_S = 60.0  # Another node counts as slow for so long after it last seemed so.
 # The mean pause is of the last 200 timers, which is 5 s. One long stall counts for no more than this.
 _PAUSES, _LONGEST_PAUSE_S = 200, 0.1
 
@@ -78,6 +79,8 @@ class Lag:
         self._sent_s, self._overdue_s, self._num_others = math.inf, 0.0, 0
         self._limit_s = math.inf
         """A longer round trip is late."""
+        self._slow_s: dict[str, float] = {}
+        """By other node: when its machine last seemed much slower than most."""
         self._num_heard = Counter[str]()
         """By node: its beats since this node's own left."""
 
@@ -101,6 +104,10 @@ class Lag:
     def delays_lines(self, now_s: float) -> bool:
         """Return whether a wide stream would plainly be better off on another node."""
         return now_s < self._delaying_s + _LONGEST_LOOK_S or self.is_strained(now_s)
+
+    def slow_others(self, now_s: float) -> list[str]:
+        """Return the other nodes whose machines have lately been much slower than most."""
+        return [node for node, slow_s in self._slow_s.items() if now_s < slow_s + _SHUNNED_S]
 
     def note_beat_sent(self, now_s: float) -> None:
         """Begin to wait for a beat."""
@@ -158,6 +165,11 @@ class Lag:
             if self.lags or self._may_shed:
                 self._lagging.renew(now_s)
         self._take_places(name, others, now_s)
+        usual_s = statistics.median([self.pause_s, *(beat.pause_s for beat in others)])
+        slow_pause_s = max(_CALM_PAUSE_S, _LATE_RATIO * usual_s)
+        self._slow_s |= {
+            beat.node: now_s for beat in others if beat.sheds_gateways or beat.pause_s > slow_pause_s
+        }
 
     def _take_places(self, name: str, others: Sequence[Beat], now_s: float) -> None:
         """Give up any relief that enough others have. Of those that began together, the first stay."""
