@@ -1,6 +1,7 @@
 """Real etcd members lose their processes and their disks, and no acknowledged record goes with them."""
 
 import asyncio
+import math
 import shutil
 import signal
 from types import SimpleNamespace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from soundfix.cluster import recovery
 from soundfix.cluster.files.origin import declare_origin
+from soundfix.cluster.quorum import leading
 from soundfix.cluster.quorum.etcd_wal import read_end
 from soundfix.cluster.quorum.membership import Majority
 from soundfix.cluster.quorum.placing import DiskTimer
@@ -182,6 +184,25 @@ def test_etcds_lead_leaves_a_slow_disk_and_then_the_leaders_seat(check, monkeypa
         await until_led_by(cluster, third)
         await assert_kept(cluster, acknowledged)
 
+    check(test)
+
+
+@pytest.mark.parametrize("is_ready", [False, True])
+def test_etcds_lead_leaves_a_node_that_is_too_slow_to_be_ready_or_stalls_at_once(
+    check, monkeypatch, is_ready
+):
+    async def test(cluster):
+        slow, quick, _ = sorted(cluster.names, key=(await cluster.leader()).__ne__)
+        acknowledged = await write(cluster, slow, b"before")
+        cluster.backings[quick].seats = list
+        if is_ready:
+            cluster.backings[slow].seats, cluster.backings[slow].lag.pause_s = list, 0.05
+        while await cluster.leader() != quick:
+            await asyncio.sleep(0.05)
+        await assert_kept(cluster, acknowledged)
+
+    monkeypatch.setattr(leading, "_SLOW_LEAD_S", math.inf)
+    monkeypatch.setattr(DiskTimer, "sync_s", 0.0)
     check(test)
 
 

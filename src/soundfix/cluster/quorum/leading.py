@@ -22,6 +22,8 @@ _RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
 # Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
 _PLACE_REST_S = 5.0
 _SLOW_LEAD_S = 30.0  # A busy loop keeps the lead this long, or on full machines it would go round and round.
+_STALLING_PAUSE_S = 0.03  # Gathering does not make a sound machine's timers so late.
+_UNREADY_LEAD_S = 3.0  # After a start or a stall, sound nodes are ready within this of each other.
 _STEP_BACK_S = 2.0  # That allows for one peer that does not answer. Failing this, etcd holds an election.
 
 _logger = logging.getLogger(__name__)
@@ -41,19 +43,25 @@ class Lead:
 
     async def run(self, log: EtcdLog, rest: Rest) -> None:
         """While this node's member leads etcd, looks for a replica that should do so instead."""
-        followed_s = time.monotonic()
+        followed_s = fit_s = time.monotonic()
         while True:
             await rest.sleep(_PLACE_EVERY_S, _RESTING_PLACE_EVERY_S)
             if log.leader is not self._members[self._name]:
-                followed_s = time.monotonic() if log.leader else followed_s
-            elif own := self._progress().burden:
-                if time.monotonic() < followed_s + _SLOW_LEAD_S:
-                    own = Burden(own.sync_s, own.seats)
-                name = better_place(own, await self._burdens())
-                # Where the others are slow to answer, a handover holds writes up for seconds.
-                if name and not self._peers.links.is_too_short(self._settings.log.election_timeout_s):
-                    await self._hand_lead_to(name)
-                    await asyncio.sleep(_PLACE_REST_S)
+                followed_s, fit_s = time.monotonic() if log.leader else followed_s, time.monotonic()
+                continue
+            others, own = await self._burdens(), self._progress().burden
+            # A machine can be too slow for its node to be ready, and yet etcd holds no election.
+            if own or not others:
+                fit_s = time.monotonic()
+            elif time.monotonic() < fit_s + _UNREADY_LEAD_S:
+                continue
+            if own and fit_s < followed_s + _SLOW_LEAD_S and own.pause_s < _STALLING_PAUSE_S:
+                own = Burden(own.sync_s, own.seats)
+            name = better_place(own or LEAVING, others)
+            # Where the others are slow to answer, a handover holds writes up for seconds.
+            if name and not self._peers.links.is_too_short(self._settings.log.election_timeout_s):
+                await self._hand_lead_to(name)
+                await asyncio.sleep(_PLACE_REST_S)
 
     async def step_back(self) -> None:
         """Hands the lead on, if that is quick."""

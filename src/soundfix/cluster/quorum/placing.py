@@ -48,7 +48,7 @@ class Burden(msgspec.Struct, frozen=True):
 
 
 LEAVING = Burden(math.inf, [], math.inf, lags=True)
-"""That of a replica which is about to stop."""
+"""That of a replica which is about to stop, or whose node is not ready."""
 
 
 def better_place(own: Burden, others: Mapping[str, Burden]) -> str | None:
