@@ -2,7 +2,7 @@
 
 import itertools
 
-from soundfix.cluster.quorum.placing import Burden, better_place
+from soundfix.cluster.quorum.placing import LEAVING, Burden, better_place
 
 FAST_S, SLOW_S = 0.002, 0.08
 FREE, LEADING, CALIBRATING = (Burden(FAST_S, seats) for seats in ([], ["leader"], ["calibrator"]))
@@ -44,3 +44,12 @@ def test_the_lead_leaves_a_slow_machine_also_when_most_replicas_are_on_such():
     slow, quick = Burden(FAST_S, [], pause_s=0.03), Burden(FAST_S, ["leader"], pause_s=0.003)
     assert better_place(slow, {"b": slow, "c": slow, "d": slow, "e": quick}) == "e"
     assert better_place(quick, dict.fromkeys("bcde", slow)) is None
+
+
+def test_the_lead_leaves_a_machine_whose_host_takes_much_more_time_than_another_s():
+    def robbed(share, *seats):
+        return Burden(FAST_S, list(seats), stolen_share=share)
+
+    assert better_place(robbed(0.25), {"b": robbed(0.2), "c": robbed(0.03, "leader")}) == "c"
+    assert better_place(robbed(0.25), {"b": robbed(0.2)}) is None
+    assert better_place(LEAVING, {"b": robbed(0.4), "c": robbed(0.2, "leader")}) == "c"

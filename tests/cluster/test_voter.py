@@ -18,6 +18,7 @@ from soundfix.cluster.quorum.placing import DiskTimer
 from soundfix.cluster.quorum.rejoin import Start
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
+from soundfix.store.log.etcd_quorum import Member
 from soundfix.store.log.interface import Trimmed, Unavailable
 from tests.support.cluster.logs import append_all, assert_kept, read, until_waiting, write
 
@@ -203,6 +204,35 @@ def test_etcds_lead_leaves_a_node_that_is_too_slow_to_be_ready_or_stalls_at_once
 
     monkeypatch.setattr(leading, "_SLOW_LEAD_S", math.inf)
     monkeypatch.setattr(DiskTimer, "sync_s", 0.0)
+    check(test)
+
+
+def test_another_replica_takes_etcds_lead_from_a_node_that_does_nothing(check, monkeypatch):
+    async def test(cluster):
+        stuck, quick, _ = sorted(cluster.names, key=(await cluster.leader()).__ne__)
+        acknowledged = await write(cluster, stuck, b"before")
+        cluster.backings[stuck]._lead._burdens = asyncio.Event().wait
+        cluster.backings[quick].seats = list
+        while await cluster.leader() != quick:
+            await asyncio.sleep(0.05)
+        await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
+def test_etcds_lead_is_handed_on_also_while_every_write_is_slow(check, monkeypatch):
+    async def slowly(member, timeout_s=None):
+        async with asyncio.timeout(timeout_s):
+            await asyncio.sleep(0.5)
+            return await catch_up(member)
+
+    async def test(cluster):
+        first, second, _ = sorted(cluster.names, key=(await cluster.leader()).__ne__)
+        monkeypatch.setattr(Member, "catch_up", slowly)
+        while await cluster.leader() != second:
+            await cluster.backings[first]._lead._hand_lead_to(second)
+
+    catch_up = Member.catch_up
     check(test)
 
 

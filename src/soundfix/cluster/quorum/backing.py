@@ -29,7 +29,7 @@ from soundfix.cluster.quorum.interface import Backing, Embedded, Seats, TakeRepo
 from soundfix.cluster.quorum.leading import Lead
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import connect, find_majority
-from soundfix.cluster.quorum.placing import Burden, DiskTimer
+from soundfix.cluster.quorum.placing import Burden, DiskTimer, StolenTime
 from soundfix.cluster.quorum.refilling import Refiller
 from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.roster import Roster
@@ -116,7 +116,7 @@ class Replicated:
         self.lag = Lag()
         self.take_reports: TakeReports | None = None
         self._settings = settings
-        self._disk = DiskTimer(node.dir)
+        self._disk, self._stolen = DiskTimer(node.dir), StolenTime()
         self._names: dict[Member | None, str] = {member: name for name, member in members.items()}
         self._name = node.name
         self._others = [other for other in settings.nodes if other.name != node.name]
@@ -139,8 +139,9 @@ class Replicated:
             members,
             peers,
             self.progress,
-            self._live_peers,
+            lambda: self._live_peers([each for each in replicas.nodes if each.name != node.name]),
             lambda: self.relay.gatherer() == node.name,
+            lambda name: name in self.lag.ready_others,
         )
         self._lacks_copies = False
         self._known_trimmed = 0
@@ -215,7 +216,7 @@ class Replicated:
         joining = self._voter is not None and self._voter.joining
         needs_after = self._refiller.fetching or (archived if self.seats() is None else self._folder.synced)
         seats = self.seats() if self._voter is not None and not joining else None
-        slowness = self.lag.pause_s, self.lag.sheds_gateways
+        slowness = self.lag.pause_s, self.lag.sheds_gateways, self._stolen.share()
         burden = None if seats is None else Burden(self._disk.sync_s, seats, *slowness)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
@@ -422,8 +423,8 @@ class Replicated:
         self.seats = lambda: None
         await self._lead.step_back()
 
-    async def _live_peers(self) -> dict[str, Progress]:
-        answers = await self._peers.progress(self._others)
+    async def _live_peers(self, nodes: Sequence[NodeSettings] | None = None) -> dict[str, Progress]:
+        answers = await self._peers.progress(self._others if nodes is None else nodes)
         return {name: peer for name, peer in answers.items() if peer and peer.origin == self._folder.origin}
 
 

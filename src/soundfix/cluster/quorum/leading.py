@@ -24,6 +24,7 @@ _PLACE_REST_S = 5.0
 _SLOW_LEAD_S = 30.0  # A busy loop keeps the lead this long, or on full machines it would go round and round.
 _STALLING_PAUSE_S = 0.03  # Gathering does not make a sound machine's timers so late.
 _UNREADY_LEAD_S = 3.0  # After a start or a stall, sound nodes are ready within this of each other.
+_SLOWEST_WRITE_S = 1.0  # A site whose writes take this long needs a better leader most.
 _STEP_BACK_S = 2.0  # That allows for one peer that does not answer. Failing this, etcd holds an election.
 
 _logger = logging.getLogger(__name__)
@@ -38,29 +39,37 @@ class Lead:
     _members: dict[str, Member]
     _peers: Peers
     _progress: Callable[[], Progress]
-    _live_peers: Callable[[], Awaitable[dict[str, Progress]]]
+    _live_replicas: Callable[[], Awaitable[dict[str, Progress]]]
     _leads: Callable[[], bool]
+    _is_heard: Callable[[str], bool]
+    """Whether another node's beats say that it is ready, so that it need not be asked."""
 
     async def run(self, log: EtcdLog, rest: Rest) -> None:
-        """While this node's member leads etcd, looks for a replica that should do so instead."""
+        """Looks for a replica that should lead etcd instead, if this one does or the leader's node is unfit.
+
+        A machine can be too slow for its node to do anything, while etcd sees no reason for an election.
+        """
         followed_s = fit_s = time.monotonic()
         while True:
             await rest.sleep(_PLACE_EVERY_S, _RESTING_PLACE_EVERY_S)
-            if log.leader is not self._members[self._name]:
-                followed_s, fit_s = time.monotonic() if log.leader else followed_s, time.monotonic()
-                continue
-            others, own = await self._burdens(), self._progress().burden
-            # A machine can be too slow for its node to be ready, and yet etcd holds no election.
-            if own or not others:
+            leader = next((name for name, member in self._members.items() if member is log.leader), None)
+            followed_s = followed_s if leader in (None, self._name) else time.monotonic()
+            if leader is None or self._is_heard(leader) or not (own := self._progress().burden):
                 fit_s = time.monotonic()
-            elif time.monotonic() < fit_s + _UNREADY_LEAD_S:
                 continue
-            if own and fit_s < followed_s + _SLOW_LEAD_S and own.pause_s < _STALLING_PAUSE_S:
-                own = Burden(own.sync_s, own.seats)
-            name = better_place(own or LEAVING, others)
+            if leader == self._name:
+                is_held = time.monotonic() < followed_s + _SLOW_LEAD_S and own.pause_s < _STALLING_PAUSE_S
+                name = better_place(Burden(own.sync_s, own.seats) if is_held else own, await self._burdens())
+                fit_s = time.monotonic()
+            elif leader in (burdens := await self._burdens()):
+                name, fit_s = None, time.monotonic()
+            else:
+                is_due = time.monotonic() > fit_s + _UNREADY_LEAD_S
+                name = better_place(LEAVING, burdens | {self._name: own}) if is_due else None
             # Where the others are slow to answer, a handover holds writes up for seconds.
-            if name and not self._peers.links.is_too_short(self._settings.log.election_timeout_s):
-                await self._hand_lead_to(name)
+            is_safe = not self._peers.links.is_too_short(self._settings.log.election_timeout_s)
+            if name and self._name in (leader, name) and is_safe:
+                await self._hand_lead_to(name, leader)
                 await asyncio.sleep(_PLACE_REST_S)
 
     async def step_back(self) -> None:
@@ -77,14 +86,23 @@ class Lead:
             await asyncio.sleep(2 * self._settings.log.election_timeout_s)
 
     async def _burdens(self) -> dict[str, Burden]:
-        return {name: peer.burden for name, peer in (await self._live_peers()).items() if peer.burden}
+        return {name: peer.burden for name, peer in (await self._live_replicas()).items() if peer.burden}
 
-    async def _hand_lead_to(self, name: str) -> None:
-        timeout_s = self._peers.links.election_timeout_s
-        # A refusal means that the lead or the members have changed, and the next look will show how.
-        with contextlib.suppress(rpc.AioRpcError):
-            # etcd takes no write while it waits for a member that is behind, as a ready node's may be.
-            await self._members[name].catch_up(timeout_s)
-            live = await find_majority([self._members[self._name]], timeout_s)
-            if live is not None and await live.hand_lead_to(name):
-                _logger.info("handed etcd's lead to %s", name)
+    async def _hand_lead_to(self, name: str, leader: str | None = None) -> None:
+        """The leader is this node, unless another is named."""
+        timeout_s, leading = self._peers.links.election_timeout_s, self._members[leader or self._name]
+        # etcd takes no write while it waits for a member that is behind, as a ready node's may be.
+        # When all writes are slow, a member is behind only by as much as its own is slower than the leader's.
+        write = asyncio.create_task(self._members[name].catch_up())
+        try:
+            # A refusal means that the lead or the members have changed, and the next look will show how.
+            with contextlib.suppress(rpc.AioRpcError, TimeoutError):
+                await leading.catch_up(timeout_s + _SLOWEST_WRITE_S)
+                async with asyncio.timeout(timeout_s):
+                    await write
+                live = await find_majority([leading], timeout_s + _SLOWEST_WRITE_S)
+                if live is not None and await live.hand_lead_to(name):
+                    _logger.info("handed etcd's lead to %s", name)
+        finally:
+            write.cancel()
+            await asyncio.gather(write, return_exceptions=True)

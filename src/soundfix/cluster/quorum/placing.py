@@ -17,6 +17,7 @@ from typing import NoReturn
 
 import msgspec
 
+from soundfix.cluster.processors import processor_times_s
 from soundfix.store.log.rest import Rest
 from soundfix.store.schema.records import CALIBRATOR, LEADER, SeatName
 
@@ -32,6 +33,8 @@ _SLOW_S = 0.010
 # makes any loop a little slower.
 _SLOW_LOOP_RATIO = 2.0
 _SLOWEST_LOOP_RATIO = 3.0  # Most replicas may be slow, so the limit also follows the best one's.
+# A machine is slow if its host takes so much more of its time than the best one's does, over this long.
+_STOLEN_SHARE, _STOLEN_OVER_S = 0.12, 5.0
 # Stands for a write that was refused.
 _LONGEST_S = 60.0
 
@@ -45,9 +48,11 @@ class Burden(msgspec.Struct, frozen=True):
     pause_s: float = 0.0
     lags: bool = False
     """These are its node's `Lag.pause_s` and `Lag.sheds_gateways`."""
+    stolen_share: float = 0.0
+    """Of its processors' time, lately. etcd waits for that too, which its node's timers hardly show."""
 
 
-LEAVING = Burden(math.inf, [], math.inf, lags=True)
+LEAVING = Burden(math.inf, [], math.inf, lags=True, stolen_share=1.0)
 """That of a replica which is about to stop, or whose node is not ready."""
 
 
@@ -61,12 +66,33 @@ def better_place(own: Burden, others: Mapping[str, Burden]) -> str | None:
     )
     slow_loop_s = max(_SLOW_S, min(_SLOW_LOOP_RATIO * usual_s, _SLOW_S + _SLOWEST_LOOP_RATIO * least_s))
 
+    most_stolen = _STOLEN_SHARE + min(burden.stolen_share for burden in burdens)
+
     def weight(burden: Burden) -> tuple[bool, ...]:
-        is_slow = burden.lags or burden.pause_s > slow_loop_s
+        is_slow = burden.lags or burden.pause_s > slow_loop_s or burden.stolen_share > most_stolen
         return burden.sync_s > slow_s, is_slow, LEADER in burden.seats, CALIBRATOR in burden.seats
 
     ranks = [(weight(each), each.sync_s + each.pause_s, name) for name, each in others.items()]
     return min(ranks)[-1] if ranks and min(ranks)[0] < weight(own) else None
+
+
+class StolenTime:
+    """What a virtual machine's host has lately taken. It looks only when it is asked."""
+
+    def __init__(self) -> None:
+        self._share, self._looked_s, self._stolen_s = 0.0, time.monotonic(), _stolen_s()
+
+    def share(self) -> float:
+        """Return the share of all the time, so that a machine with little to do has a small one."""
+        if (span_s := time.monotonic() - self._looked_s) > _PROBE_EVERY_S:
+            before_s, self._stolen_s, self._looked_s = self._stolen_s, _stolen_s(), self._looked_s + span_s
+            gain = 1 - math.exp(-span_s / _STOLEN_OVER_S)
+            self._share += gain * (max(self._stolen_s - before_s, 0.0) / span_s - self._share)
+        return self._share
+
+
+def _stolen_s() -> float:
+    return statistics.fmean(processor_times_s()["stolen"] or [0.0])
 
 
 class DiskTimer:

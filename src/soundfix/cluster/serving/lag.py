@@ -68,6 +68,8 @@ class Lag:
         """Whether gateways, and all other callers but streams, should use other nodes."""
         self.lags = False
         """Whether streams and seats should too."""
+        self.ready_others: set[str] = set()
+        """The other nodes that are alive and ready."""
         self.trails = False
         """Whether it is too far behind, just now, to take a seat over with no stall."""
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
@@ -156,6 +158,7 @@ class Lag:
         present_s = min(own_s, max(self._round_trips_s[-1], self._overdue_s))
         if self._num_late >= _DELAYING_LOOKS and present_s > _DELAYING_S + statistics.median_high(theirs_s):
             self._delaying_s = now_s
+        self.ready_others = {beat.node for beat in others if beat.clock_s is not None}
         takers = [beat for beat in others if beat.clock_s is not None and not beat.lags]
         self._may_shed = _have_room(takers, late_s)
         num_prompt = sum(not beat.sheds_gateways and beat.round_trip_s <= late_s for beat in takers)
