@@ -66,6 +66,7 @@ def nodes():
 def test_a_slow_node_lags_within_seconds_and_is_tried_again_after_it_has_been_prompt(nodes):
     ((began_s, lagging),) = nodes.run(60, lambda name: 0.4 if name == "n3" else PROMPT_S)
     assert began_s < 4 and lagging == ["n3"] and nodes.lags["n3"].sheds_clients(nodes.now_s)
+    assert nodes.shedding() == ["n3"]
     assert nodes.run(10, lambda _: PROMPT_S) == [] and not nodes.lags["n3"].sheds_clients(nodes.now_s)
     ((ended_s, lagging),) = nodes.run(60, lambda _: PROMPT_S)
     assert 50 < ended_s < 56 and not lagging
