@@ -105,3 +105,62 @@ Pinning lost, and closer entries and a lower priority for standbys showed no gai
 - **A second batch of lines on its way.** A part's verdict may void the lines that the next batch rests on. It would save about half a commit, or 15 ms on steady cores.
 - **A shorter stall at a loss.** A client of the lost node waits 0.6 s of silence, which is now the stall of 16,000 arrays on three nodes. The benchmark's witness used to ask the lost node first again, which our client never did, and so added 0.25 s.
 - **A quicker start.** In twelve runs on steady cores, a province with a stored calibration was cut into nine parts 11 to 17 s after its nodes started. On virtual machines that took 22 to 26 s.
+
+## On a full site
+
+The rules above ask for calm nodes to take the work, and a full site has none. There two to four machines of twelve lost 30 to 50% of their time, and kept everything.
+A review with scripted peers found that a node at 57% of its speed keeps up once its wide streams and gateways have left. [wide-streams.md](wide-streams.md) has the first.
+
+**Gateways** now leave a node that has been late for seconds if any two other nodes are prompt, however busy. A gateway's move costs one handshake, and nothing has to catch up.
+One node in five may do that, counting those that lag, so the others take at most a quarter more. On sites of under nine nodes it is one, which is the loss that they are sized for. There is no early release.
+
+A node used to judge itself only when its beat came back, so the later it was, the later it noticed. It now also does while the beat is unanswered.
+
+| What an unanswered beat counts for | Verdict, in the model of `test_lag.py` |
+|---|---|
+| Its whole age | A stall of the log would make every node late. Not built. |
+| Its age, once most other nodes have had two beats come back | One beat that was lost, as in an election, sent the gateways away for a minute. |
+| **The same, but no more than the age of those beats when this node applies them** | A node that is behind hears old beats, and one that has lost a beat hears fresh ones. |
+
+Before it was shipped, the rule was tried on nine nodes that shared five cores, with 8,000 arrays and 200 clients for 70 s: `bench.park local --nodes 9 --cores 0 --slow ... --stolen ...`.
+The slowing began after 10 s, or 25 s in the last row. Other work kept the machine's load at 40 to 80, and in several runs the nodes were ready only as the traffic began, which spoils the first half minute. Each row is one run.
+Three runs with two slow nodes are left out: two were cut short, and in one the rule never acted.
+
+| Slow nodes; share stolen | Rule | Within 2 s, by half minute | Gateways' slowest 1% | What moved |
+|---|---|---|---|---|
+| One; 90% | without | 99.8, 99.9, 99.97% | 0.18 s | The node lagged. |
+| | with | 81, 99.9, 99.9% | 0.34 s | The same. |
+| One, with another late by chance; 80% | with | 60, 99.9, 99.97% | 0.32 s | The other lagged, and the slow one sent its gateways away. |
+| Two; 90% | without | 60, 99.9, 99.9% | 0.48 s | One lagged. |
+| | with | 94, 99.9, 99.9% | 0.18 s | Both sent their gateways away, and one then lagged. |
+| All; 50% | without | 61, 86, 74% | 0.40 s | No gateways. |
+| | with | 89, 76, 94% | 0.35 s | No gateways. |
+| All; 60% | without | 82, 66, 83% | 0.33 s | No gateways. |
+| | with | 7, 10, 20% | 0.76 s | No gateways. |
+| Two, of which one led etcd; 90% | without, and before the changes below | 95, 99.9, 99.9% | 0.50 s | It led to the end, and a line's commit took 170 ms. |
+| | with all | 99.8, 96.8, 99.97% | 0.33 s | Another took the lead after 11 s, and a commit took 39 ms on average. |
+
+No node began to shed twice, and no run lost or repeated a report or a line. So this shows that the rule starts no storm at that size, and not what it gains.
+With all nodes slow, the site's one part lacked CPU time. In the worst row the rule never acted, the machine had 7% of its time idle for 20%, and the part changed hands four times.
+
+### Who else waited
+
+| Who | Why | Now |
+|---|---|---|
+| Every write | etcd's leader compared its burden with the others' only while its node was ready. A machine that was too slow for that kept the lead. | Another replica takes the lead once the node has been unready or unheard for 3 s. |
+| Every write, when writes were slow | A handover began with a write that had 0.2 s, and at the reserve they took 0.3 s. | That write may take 0.2 s longer than one through the leader. |
+| Every write, while a host took time | etcd's waits hardly show in its node's timers. | The lead leaves a machine that loses 12 points more than the best replica's. |
+| Every write, for up to 30 s | A new leader kept the lead that long, however slow its loop. | Not if its timers are 30 ms late. |
+| Every write, if most replicas are slow | Slow meant twice the median. | It also means 10 ms more than three times the best. |
+| Two workers for each slow follower | On a busy log, workers were shared among etcd's followers by their rank alone. | They avoid for a minute a follower whose timers are twice as late as most, or which sends its gateways away. |
+
+The first was seen here, and on twenty machines, where the leader lost 19 to 36% of its time and still led 107 s after it had stopped being ready. The others were found by reading, and have tests but no measurement.
+The leader also asked every node for its burden twice a second. It now asks only the replicas.
+
+### Backlogs
+
+Backlogs were paced by the latest holder of a part, so one late peer of nineteen cut every node's intake from 46,900 reports a second to 364. Taking the holders' upper quartile mends that.
+But one gateway's backlog is of one part's ground, so the quartile would overlook the very holder that the backlog makes late. A holder is therefore left out only after it has stayed late for 2 s, without gaining,
+while every node's backlog was at its slowest. That lasts a minute, and holds for at most a quarter of the holders, so for none where there are under five. Meanwhile all backlogs together get 50,000 reports a second.
+
+With one late peer of nineteen, a real node among scripted ones now took 47,800 reports a second, and 44,800 with none. A backlog that begins before the holder has been excused waits 2 s or more for that.
