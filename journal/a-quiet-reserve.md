@@ -42,7 +42,7 @@ every process has tables of the whole site.
 
 **Each new array anywhere makes a new plan,** and every district then condensed its map again, for 0.25 s. One whose arrays are unchanged now keeps its pieces. It still writes its whole map.
 
-**A first shot is no slower on the reserve than on a small site.** About two in five get a line within 2 s at every size, down to 1,500 arrays. These sites had heard no sound, so they
+**A first shot is no slower on the reserve than on a small site.** (These counts include sounds that are no gunshots. See [one loaded process](one-loaded-process.md).) About two in five get a line within 2 s at every size, down to 1,500 arrays. These sites had heard no sound, so they
 had no headings, and each clock rested on one or two heartbeats. The slower shots mostly came after 5 s, which is when the estimator looks at them.
 
 ## What the earlier receipts do to ellipses

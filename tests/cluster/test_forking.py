@@ -109,6 +109,27 @@ def test_children_draw_different_numbers():
     assert run_python(code).communicate()[0] == "True\n"
 
 
+def test_a_module_starts_though_its_parents_script_has_been_deleted():
+    code = """if True:
+        from soundfix.cluster.forking import fork_module
+        __file__ = "/no/such/script"
+        print(fork_module("soundfix.cluster.vitals", []).wait())"""
+    assert run_python(code).communicate()[0] == "0\n"
+
+
+def test_a_child_that_has_not_begun_is_killed_without_waiting_for_a_busy_server(tmp_path, monkeypatch):
+    (tmp_path / "endless.py").write_text("from signal import pause as load")
+    monkeypatch.syspath_prepend(tmp_path)
+    code = """if True:
+        import signal
+        from soundfix.cluster.forking import Forked, fork_server
+        signal.alarm(60)
+        fork_server.start("endless")
+        (child := Forked("soundfix test", print)).kill()
+        print(child.wait())"""
+    assert run_python(code).communicate()[0] == "-9\n"
+
+
 def test_nobody_waits_for_a_server_that_cannot_start():
     code = """if True:
         from soundfix.cluster.forking import Forked, fork_server

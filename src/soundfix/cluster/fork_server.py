@@ -134,8 +134,10 @@ def _live(requests: socket.socket, lifeline: socket.socket, call: int, *descript
     with os.fdopen(call, "rb") as file:
         file.seek(0)
         _inherit(heritage := pickle.load(file))
-        with contextlib.suppress(ConnectionError):  # The server is about to kill it.
+        try:
             lifeline.send(NEWS.pack(False, os.getpid()))
+        except ConnectionError:  # It is no longer wanted.
+            return
         sys.modules.pop(heritage.preparation.get("init_main_from_name"), None)  # Or `runpy` warns.
         multiprocessing.spawn.prepare(heritage.preparation)
         fork_server.adopt(requests)

@@ -80,7 +80,7 @@ class Forked:
         self._reading = threading.Lock()
         self._lifeline, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs, os.fdopen(os.memfd_create("soundfix-call"), "wb") as call:
-            pickle.dump(_heritage(title, niceness), call)
+            pickle.dump(_heritage(title, niceness, needs_main=run is not _run_module), call)
             pickle.dump((run, arguments), call)
             call.flush()
             given = [theirs.fileno(), call.fileno(), 1, 2, *descriptors]
@@ -131,11 +131,13 @@ class Forked:
         return code
 
     def kill(self) -> None:
-        """End it, or keep it from beginning."""
-        if self.poll() is None and self._pid is not None:
+        """End it, or keep it from beginning. The second needs no word from a server that may be busy."""
+        if self._is_awaited():
+            # A child that cannot tell its id does not begin, and the server kills one that just has.
+            self._lifeline.shutdown(socket.SHUT_RDWR)
+        elif self.poll() is None:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self._pid, signal.SIGKILL)
-        self._lifeline.shutdown(socket.SHUT_WR)
+                os.kill(self.pid, signal.SIGKILL)
 
     def _is_awaited(self) -> bool:
         if self._pid is None:
@@ -158,12 +160,12 @@ def _run_module(descriptors: list[int], module: str, words: Sequence[str]) -> No
     runpy.run_module(module, run_name="__main__", alter_sys=True)
 
 
-def _heritage(title: str, niceness: int) -> Heritage:
+def _heritage(title: str, niceness: int, needs_main: bool) -> Heritage:
     main, folder = sys.modules["__main__"], ""
     preparation: dict[str, Any] = {"sys_path": sys.path}
-    if main.__spec__:
+    if needs_main and main.__spec__:
         preparation["init_main_from_name"] = main.__spec__.name
-    elif hasattr(main, "__file__"):
+    elif needs_main and hasattr(main, "__file__"):
         preparation["init_main_from_path"] = main.__file__
     with contextlib.suppress(OSError):  # It has been deleted.
         folder = os.getcwd()

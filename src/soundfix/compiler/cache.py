@@ -63,7 +63,8 @@ def writable_folder() -> Path | None:
 def is_cached(dispatcher: Any) -> bool:
     """Return whether the function's present code has been compiled, for any types of argument."""
     places = dispatcher._cache.places(dispatcher.targetctx.codegen())
-    return any(any(folder.glob(f"{prefix}-*")) for folder, prefix in places if os.access(folder, os.R_OK))
+    found = (folder.glob(f"{prefix}-*") for folder, prefix in places if os.access(folder, os.R_OK))
+    return any(path.stat().st_size for paths in found for path in paths)  # A power cut may leave one empty.
 
 
 def load_cached(dispatchers: Iterable[Any] = _dispatchers) -> Iterator[None]:
