@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from bench.ports import lay_out, ports_for_a_site
 from bench.promises import distant
-from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER
+from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, load_origin
 from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, load_settings, render_settings
 from soundfix.cluster.quorum.copied_folder import note_current
 from soundfix.cluster.quorum.etcd_member import raft_url
@@ -128,7 +128,10 @@ def test_a_report_that_only_a_dead_replica_had_is_given_up_only_knowingly_and_co
     until_all_kept(site, [n1, n2, n3])
 
 
-def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_and_nothing_is_lost(site):
+@pytest.mark.parametrize("only_logged", [False, True])
+def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_and_nothing_is_lost(
+    site, only_logged
+):
     """The two must resume, since all that they can see is what a power cut beside a dead n3 leaves."""
     site.up("--nodes", "3")
     n1, n2, n3 = site.nodes
@@ -145,6 +148,11 @@ def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_an
     site.report(n3)
     for node in (n2, n3):
         site.kill(node)
+    if only_logged:  # n3 was killed before it had archived anything of the later history.
+        archive = site.folder / "n3" / ARCHIVE_FILE
+        for suffix in ("-wal", "-shm"):  # A dying thread can still hold the index of the deleted writes.
+            archive.with_name(ARCHIVE_FILE + suffix).unlink(missing_ok=True)
+        assert read_state(archive).position == load_origin(archive.parent).base
     shutil.rmtree(folder)
     note_current(snapshot.rename(folder) / ETCD_FOLDER)  # A snapshot of a whole disk is not known as a copy.
     site.restart(n1, n2)

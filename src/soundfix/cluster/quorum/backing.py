@@ -234,6 +234,7 @@ class Replicated:
             layout=self._replicas.layout,
             is_unlisted=not self._node.replica,
             could_vote=self._standby.could_vote,
+            logged=self._folder.log_end.position,
         )
 
     def _lacks(self) -> tuple[bool, bool]:

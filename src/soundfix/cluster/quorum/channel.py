@@ -98,6 +98,8 @@ class Progress(msgspec.Struct, frozen=True):
     is_unlisted: bool = False
     # As `Standby.could_vote`.
     could_vote: bool = False
+    # The last position that its member's log had past the archive when the node started, or 0.
+    logged: int = 0
 
     def is_ready_spare(self, layout: int) -> bool:
         """Returns whether it could take an empty place among nodes with this `layout`."""

@@ -20,7 +20,9 @@ def why_superseded(own: Progress, own_url: str, peers: Mapping[str, Progress]) -
         is_listed = own.is_unlisted or own_url in peer.replicas.values()
         # Being later is not enough, since a disk may come from a drill on other machines.
         has_left = own.origin in peer.taken_up or not is_listed
-        has_served = peer.origin > own.origin and max(peer.archived, peer.served) > peer.origin.base
+        # A report is acknowledged from the log, and its node may stop before it has archived anything.
+        reached = max(peer.archived, peer.served, peer.logged)
+        has_served = peer.origin > own.origin and reached > peer.origin.base
         if has_left and has_served and own.site in (0, peer.site) and (own.is_trial or not peer.is_trial):
             reason = (
                 f"the site was restored or recovered, and {name} has served since, so this node's history "
