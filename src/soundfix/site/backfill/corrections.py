@@ -6,6 +6,7 @@ that located it is used again. Only if all that fails is it retracted. If the lo
 all, all the reports there are then owed one.
 """
 
+from collections import deque
 from collections.abc import Callable
 
 from soundfix.feed.history import Revision, is_deleted
@@ -22,6 +23,7 @@ from soundfix.site.jobs import Jobs, Steps
 Found = tuple[Proposal, Epoch]
 
 _TRIES = 3  # a job fails once if its process has died at any time since the last
+_KEPT_PAUSES = 8  # Fewer corrections than this are under way at once.
 
 
 class Corrections:
@@ -43,6 +45,8 @@ class Corrections:
             jobs,
             owe,
         )
+        self._paused = deque[Revision](maxlen=_KEPT_PAUSES)
+        """The last lines whose corrections have paused to read the feed."""
 
     def is_newest(self, line: Revision) -> bool:
         """Return whether a line that `standing` has just given still stands."""
@@ -68,9 +72,10 @@ class Corrections:
         first = self._jobs.history.reports_by_id(first_id := min(event.report_ids), first_id + 1)
         return None if is_deleted(first).any() else event
 
-    def put_right(self, event: Revision, good_ids: list[int], found: Found | None = None) -> Steps[None]:
+    def put_right(self, event: Revision, good_ids: list[int], found: Found | None = None) -> Steps[bool]:
         """Revise or retract a standing event, unless something else revises it meanwhile.
 
+        Return False if it has only read the feed. That took a while, so the event must be judged afresh.
         These steps must be among those given to `Transactor.until_it_stands`.
         """
         found = found or self._refit(good_ids, sort_of(event))
@@ -79,14 +84,30 @@ class Corrections:
                 if looked := (yield from self._jobs.run(look_round, event, good_ids, self._jobs.workers)):
                     break
             if not ((yield from self.standing(event)) and self.is_newest(event)):
-                return
+                return True
             if looked and (sound := looked[0]) and self._jobs.keeps(looked[1]):
                 found = sound, looked[1]
             elif not looked or looked[0]:
                 good_ids = self._with_those_round(event, good_ids)
-        if not self._arbiter.correct(event, found or self._refit_as_solved(event, good_ids)):
+        found = found or self._refit_as_solved(event, good_ids)
+        if found and (yield from self._pause_to_read(event, found[0])):
+            return False
+        if not self._arbiter.correct(event, found):
             self._owe(good_ids)
         yield True
+        return True
+
+    def _pause_to_read(self, event: Revision, sound: Proposal) -> Steps[bool]:
+        """Read in small steps the events round a sound's new time and its receipts, if that is much to read.
+
+        Return whether it was. A line pauses only once, so that its correction cannot be put off for ever.
+        """
+        times_s = [*self._arbiter.times_to_recall_s(sound), event.location.time or 0.0]
+        if event in self._paused or not self._published.is_dear(*times_s):
+            return False
+        self._paused.append(event)
+        yield from (True for _ in self._published.prepare(*times_s))
+        return True
 
     def _refit_as_solved(self, event: Revision, good_ids: list[int]) -> Found | None:
         history, own_ids = self._jobs.history, sorted(set(good_ids).intersection(event.report_ids))

@@ -182,7 +182,10 @@ class Misreadings:
         # Clocks that are missing, or too vague to locate it or to refute it, are no reason to retract it.
         unjudged = partial(are_unjudged, event, reports, self._history, epoch)
         if found or (wrong & misfits(most_error_s=math.inf) & ~unjudged()).any():
-            yield from self._corrections.put_right(event, reports["id"][~wrong].tolist(), found)
+            good_ids = reports["id"][~wrong].tolist()
+            if not (yield from self._corrections.put_right(event, good_ids, found)):
+                yield from self._put_right(line)
+                return
         if (now := (yield from self._corrections.standing(event))) and (time_s := now.location.time):
             # At its right time it may be a copy of an event that the other arrays made.
             self._copies.note(time_s, time_s, set(now.report_ids))

@@ -11,7 +11,6 @@ takes it; a line lists exactly the reports that its position was computed from.
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain
 from operator import attrgetter
 
 from soundfix.feed.history import Revision
@@ -146,7 +145,12 @@ class Arbiter:
 
     def prepare(self, time_s: float, received_s: Floats) -> Iterator[None]:
         """Read, in small steps, the events that may hold the reports of a sound, given their receipts."""
-        return chain.from_iterable(map(self._published.prepare, times_to_recall_s(received_s, time_s)))
+        return self._published.prepare(*times_to_recall_s(received_s, time_s))
+
+    def times_to_recall_s(self, proposal: Proposal) -> list[float]:
+        """Return the times round which events may hold the reports of a sound that was found afterwards."""
+        received_s = self._feed_writer.labels.reports(proposal.report_ids)["received_s"]
+        return times_to_recall_s(received_s, proposal.time_s)
 
     def release(self, proposals: Iterable[Proposal]) -> None:
         """Forget which events these tracks have, so that their withdrawal retracts nothing."""
@@ -173,7 +177,7 @@ class Arbiter:
         if is_live:
             published.recall(proposal.time_s, thoroughly=thoroughly)
             return True
-        for time_s in times_to_recall_s(labels.reports(ids)["received_s"], proposal.time_s):
+        for time_s in self.times_to_recall_s(proposal):
             published.recall(time_s, thoroughly=thoroughly)
         return True
 

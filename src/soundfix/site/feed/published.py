@@ -13,6 +13,7 @@ import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import force_setattr
@@ -46,6 +47,8 @@ _LONGEST_REACH_S = (
 )  # A burst is judged within seconds, by the lines of a saw's longest rest.
 _NEW_GROUND_SHARE = 0.02  # Fewer new arrays only fringe the margin, whose incidents are known.
 _LONGEST_STEP_S = 1e6  # This stands for no limit.
+_STEPS_AT_ONCE = 10  # Work that lacks no more than so many steps' reading does it without a pause.
+_MOST_PASSES = 3  # Ground that keeps growing must not put off for ever the work that waits for its past.
 
 
 @dataclass(slots=True)
@@ -105,20 +108,37 @@ class Published:
         """Make sure of the events around this sound time. Unless `thoroughly`, it may stay partial."""
         centre, thoroughly = math.floor(time_s / _BUCKET_S), thoroughly and bool(self._partial)
         if thoroughly or self._buckets[centre].recalled_age != self._age:
-            self._load(range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1), thoroughly)
+            self._load(_within_reach(time_s), thoroughly)
             self._buckets[centre].recalled_age = self._age
             deque(self._recall_incidents(time_s), 0)
 
-    def prepare(self, time_s: float) -> Iterator[None]:
-        """Load what `recall` will need, pausing now and then."""
-        centre, num_events, read_s = math.floor(time_s / _BUCKET_S), len(self.events), 0.0
-        if self._partial or self._buckets[centre].recalled_age != self._age:
-            for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
-                read_s += _BUCKET_S * self._load(range(number, number + 1))
-                if len(self.events) >= num_events + _EVENTS_A_STEP or read_s >= self.step_s:
-                    yield
-                    num_events, read_s = len(self.events), 0.0
-            yield from self._recall_incidents(time_s)
+    def prepare(self, *times_s: float) -> Iterator[None]:
+        """Load what `recall` will need for some times, pausing now and then.
+
+        That may take minutes on a busy site, so what it has read is kept from being dropped meanwhile.
+        """
+        kept_age = self._age
+        for _ in range(_MOST_PASSES):
+            for _ in chain.from_iterable(map(self._prepare_one, times_s)):
+                if kept_age != self._age:
+                    kept_age = self._age
+                    for bucket in filter(None, map(self._buckets.get, _within_reach_of_any(times_s))):
+                        bucket.used_age = kept_age
+                yield
+            if not self.is_dear(*times_s):
+                return
+
+    def is_dear(self, *times_s: float) -> bool:
+        """Return whether a `recall` of these times would hold up live sounds, so that it needs `prepare`."""
+        most = _STEPS_AT_ONCE * self.step_s / _BUCKET_S
+        if most >= len(times_s) * (2 * _REACH_BUCKETS + 1):
+            return False
+        ahead = (self._newest_s + CLOCK_SLACK_S) / _BUCKET_S
+        return most < sum(
+            number in self._partial or not ((bucket := self._buckets.get(number)) and bucket.is_loaded)
+            for number in _within_reach_of_any(times_s)
+            if number < ahead
+        )
 
     def owning(self, report_ids: Iterable[int]) -> list[tuple[Revision, int]]:
         """Return the events that own any of these reports, and how many, most first."""
@@ -311,6 +331,16 @@ class Published:
         if gained_share > _NEW_GROUND_SHARE:
             self._past_incidents.forget()
 
+    def _prepare_one(self, time_s: float) -> Iterator[None]:
+        num_events, read_s = len(self.events), 0.0
+        if self._partial or self._buckets[math.floor(time_s / _BUCKET_S)].recalled_age != self._age:
+            for number in _within_reach(time_s):
+                read_s += _BUCKET_S * self._load(range(number, number + 1))
+                if len(self.events) >= num_events + _EVENTS_A_STEP or read_s >= self.step_s:
+                    yield
+                    num_events, read_s = len(self.events), 0.0
+            yield from self._recall_incidents(time_s)
+
     def _recall_incidents(self, time_s: float) -> Iterator[None]:
         """Learn in small steps of the incidents that a sound at this time may join, whoever wrote them."""
         if self._has_read_incidents and self.step_s < _REACH_BUCKETS * _BUCKET_S:
@@ -384,6 +414,16 @@ class Published:
         for report_id in revision.report_ids:
             if owners.get(report_id) == event:
                 del owners[report_id]
+
+
+def _within_reach(time_s: float) -> range:
+    """Return the buckets whose events could share a report with a sound at this time."""
+    centre = math.floor(time_s / _BUCKET_S)
+    return range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1)
+
+
+def _within_reach_of_any(times_s: Iterable[float]) -> set[int]:
+    return set(chain.from_iterable(map(_within_reach, times_s)))
 
 
 def _supersedes(known: Revision, line: Revision) -> bool:

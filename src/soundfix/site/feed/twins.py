@@ -88,8 +88,8 @@ class Twins:
         delivered = delivered_round(own, self._history)
         if is_heard_once(line.location, own, delivered, epoch):
             beside = _together(own, delivered)
-            for time_s in recall_times_s(epoch, beside, line.location.time or 0.0):
-                yield from (True for _ in self._published.prepare(time_s))
+            times_s = recall_times_s(epoch, beside, line.location.time or 0.0)
+            yield from (True for _ in self._published.prepare(*times_s))
             self._feed_writer.transactor.transact(partial(self._merge_twins, line, beside, epoch))
 
     def _merge_twins(self, line: Revision, beside: Table, epoch: Epoch) -> None:

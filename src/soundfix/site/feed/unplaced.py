@@ -9,6 +9,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from functools import partial, reduce
+from itertools import chain
 
 import numpy as np
 
@@ -61,6 +62,8 @@ class Unplaced:
         """Those that `_late` is searching, and those that wait in the backlog."""
         self._waiting = deque[Burst]()
         """They wait their turn for a line. A second search has less background, and may not find them."""
+        self._unread = deque[tuple[Burst, Iterator[bool]]]()
+        """New bursts that lead to much of the feed's past, with the steps that read it and judge them."""
         self._merged = deque[range](maxlen=_KEPT_MERGES)
         """Those of the latest copies that were merged."""
         self._is_quiet = False
@@ -80,12 +83,13 @@ class Unplaced:
     @property
     def pending(self) -> bool:
         """Whether it is searching a backlog, or has reports to search again."""
-        return self._late is not None or bool(self._missed or self._waiting) or self._twins.pending
+        return bool(self._late or self._missed or self._waiting or self._unread or self._twins.pending)
 
     @property
     def unsearched(self) -> list[tuple[int, int]]:
         """The first and the stop id of each span of reports that a successor would have to search."""
-        owed = reduce(with_span, (each.span for each in self._waiting), self._missed)
+        bursts = chain(self._waiting, (burst for burst, _ in self._unread))
+        owed = reduce(with_span, (each.span for each in bursts), self._missed)
         return [(each.start, each.stop) for each in (*owed, self._in_hand, self._in_backlog) if each]
 
     def owe(self, ids: range) -> None:
@@ -124,12 +128,11 @@ class Unplaced:
 
         Say whether the backfill has located all that it can. Steps with no time left go to `work`.
         """
-        transaction, self._is_quiet = self._feed_writer.transactor.transact, bursts.is_sparse
-        self._epoch = epoch
+        self._is_quiet, self._epoch = bursts.is_sparse, epoch
         if bursts.is_due:
             places.update(epoch)
             for burst in bursts.find(places.xyz_m, self._published.owners):
-                transaction(partial(self._judge, burst, places, epoch))
+                self._judge_new(burst, places, epoch)
         if bursts.missed_ids:
             self.owe(bursts.missed_ids)
         are_held = partial(self._find_held, epoch)
@@ -153,7 +156,9 @@ class Unplaced:
                 break
 
     def work(self) -> None:
-        """Take one small step of a search, and of reading the feed for a shot's twins."""
+        """Take one small step of a search, and of reading the feed for a new burst and a shot's twins."""
+        if self._unread and not next(self._unread[0][1], False):
+            self._unread.popleft()
         if self._epoch:
             self._twins.work(self._epoch)
         if self._is_reading:
@@ -168,6 +173,26 @@ class Unplaced:
         for line in lines if lost_sounds.open else ():
             if line.location.status == "located" and line.report_ids:
                 lost_sounds.prove(line.report_ids[-1], set(labels.arrays_of(line).tolist()))
+
+    def _judge_new(self, burst: Burst, places: Places, epoch: Epoch) -> None:
+        """Judge a burst at once, unless it or an earlier one of its sound must wait for the feed's past."""
+        ids = {*burst.earlier_ids, *burst.report_ids}
+        is_behind = any(not ids.isdisjoint(earlier.report_ids) for earlier, _ in self._unread)
+        times_s = _times_to_recall_s(burst, self._feed_writer.labels.reports(burst.report_ids), epoch)
+        if not (is_behind or self._published.is_dear(*times_s)):
+            self._feed_writer.transactor.transact(partial(self._judge, burst, places, epoch))
+        elif not self._counts(burst):
+            return
+        elif len(self._unread) < _MOST_WAITING:
+            self._unread.append((burst, self._read_and_judge(burst, places, times_s)))
+        else:
+            self.owe(burst.span)
+
+    def _read_and_judge(self, burst: Burst, places: Places, times_s: list[float]) -> Iterator[bool]:
+        yield from (True for _ in self._published.prepare(*times_s))
+        assert self._epoch
+        places.update(self._epoch)
+        self._feed_writer.transactor.transact(partial(self._judge, burst, places, self._epoch))
 
     def _put_off(self, burst: Burst) -> None:
         if len(self._waiting) < _MOST_WAITING:
@@ -196,6 +221,10 @@ class Unplaced:
                 reports = self._feed_writer.labels.reports(burst.report_ids)
                 reports = joined(reports, self._twins.beside(reports))
                 for _ in self._published.prepare_lasting(burst.heard_s):
+                    self._is_reading = True
+                    yield True
+                times_s = _times_to_recall_s(burst, reports, epoch)
+                for _ in self._published.prepare(*times_s) if self._published.is_dear(*times_s) else ():
                     self._is_reading = True
                     yield True
                 yield from (True for _ in self._find_held(epoch, reports, burst.heard_s))
@@ -316,16 +345,21 @@ class Unplaced:
 
     def _free_reports(self, burst: Burst, epoch: Epoch) -> Table:
         """Return a burst's `REPORT` rows that no event holds, or none if it is no business of this part's."""
+        reports = self._feed_writer.labels.reports(burst.report_ids if self._counts(burst) else [])
+        return reports.compress(~self._are_held(reports, _times_to_recall_s(burst, reports, epoch)))
+
+    def _counts(self, burst: Burst) -> bool:
         labels, ids = self._feed_writer.labels, burst.report_ids
-        counts = (
+        return bool(
             self._kinds[burst.kind] in ALERT_KINDS
             and labels.ground.owns(burst.hearers).any()
             and NEVER not in self._published.followed.from_ids(labels.arrays(ids))
             and self._withdrawals.kept(ids) == ids
         )
-        reports = labels.reports(ids if counts else [])
-        times_s = recall_times_s(epoch, reports, burst.heard_s - FLIGHT_S)
-        return reports.compress(~self._are_held(reports, times_s))
+
+
+def _times_to_recall_s(burst: Burst, reports: Table, epoch: Epoch) -> list[float]:
+    return recall_times_s(epoch, reports, burst.heard_s - FLIGHT_S)
 
 
 def _is_bang(event: Revision) -> bool:
