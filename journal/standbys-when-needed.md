@@ -50,7 +50,7 @@ A warm standby also locates by itself what its holder has not passed in 1.5 s, a
 A false suspicion did the same for 1.5 s, and now does so only until the holder's next line. Keeping reports back for longer would leave no standby ready to relieve a late holder.
 Running standbys below holders may be the better cure. It could not be tried on such machines, and a starved standby makes a slow takeover, so it was left.
 
-Minutes after that run's load, corrections of misread events still made steps of 1 to 3 s. Probably they read the feed round late reports' receipts at once, but the trace's stacks were too short to show it.
+Minutes after that run's load, corrections of misread events still made steps of 1 to 3 s. Probably they read the feed round late reports' receipts at once, but the trace's stacks were too short to show it. See [the bug's entry](bugs/a-backlog-silenced-its-holder.md).
 
 ## The size of a part
 

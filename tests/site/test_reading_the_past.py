@@ -7,8 +7,9 @@ import numpy as np
 
 from soundfix.feed.history import Following
 from tests.support.locate.forest import START_S
+from tests.support.open_bugs import open_bug
 from tests.support.site.past import out_by
-from tests.support.site.stage import GROVE, Stage, held_until, shots
+from tests.support.site.stage import DAY_S, GROVE, Stage, held_until, shots
 from tests.support.site.unplaced import stage_of
 
 STEP_S = 1.0
@@ -138,3 +139,19 @@ def test_a_burst_that_waits_for_the_feed_is_left_to_the_next_holder():
     stage.restart()
     stage.until(200)
     assert len(stage.standing("delayed")) == 1
+
+
+@open_bug("A correction reads up to three stored epochs in one step, which took 1.3 s on the largest site.")
+def test_a_correction_reads_at_most_one_past_epoch_in_a_step(monkeypatch):
+    stage, num_read = Stage(shots(10)), Counter()
+    stage.until(40)
+    stage.leap(7 * DAY_S)
+    stage.adopt(out_by(0.0, offset_sigma_s=0.05))
+    stage.until(stage.now_s + 20)
+    read = stage.site._history.calibration_at
+    monkeypatch.setattr(
+        stage.site._history, "calibration_at", lambda time_s: num_read.update([stage.now_s]) or read(time_s)
+    )
+    stage.withdraw(int(stage.standing()[0].reports[0][0][1:]))
+    stage.until(stage.now_s + 20)
+    assert max(num_read.values()) <= 1

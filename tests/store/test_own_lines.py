@@ -16,6 +16,7 @@ from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
 from soundfix.store.schema.records import LEADER, Feed
 from soundfix.store.segments import lines as line_blocks
+from tests.support.open_bugs import open_case
 from tests.support.store.ledgers import BASE, START_S, Store, location
 
 NUM_ARRAYS, LINES_A_SECOND = 40, 150
@@ -30,7 +31,7 @@ class Site:
     """A feed whose events are revised, change arrays and are retracted, and one core that follows it."""
 
     def __init__(self, store):
-        self.store, self.now_s = store, START_S
+        self.store, self.now_s, self.latest_s = store, START_S, 8
         self._draw, self._live, self._next_id = np.random.default_rng(5), {}, 0
         self.follower = self.inbox = self.lines = None
 
@@ -69,7 +70,10 @@ class Site:
         else:
             fields |= {"status": "retracted"}
         at = location(
-            BASE + row, first and BASE + first, time=round(self.now_s - 8 * draw.random(), 3), **fields
+            BASE + row,
+            first and BASE + first,
+            time=round(self.now_s - self.latest_s * draw.random(), 3),
+            **fields,
         )
         ids, self._next_id = list(range(self._next_id, self._next_id + len(arrays))), self._next_id + 2
         labels = np.array([(array, 1, 1) for array in arrays], np.int64).tobytes()
@@ -197,3 +201,47 @@ def test_a_late_sound_s_saws_are_read_in_small_steps_before_it_is_judged(site, a
         unpack.reset_mock()
         assert len(view.lasting_between(time_s - 120, time_s)) > 300
     assert not unpack.called
+
+
+def view_after_a_backlog(site, ago_s):
+    """For two minutes, the site has published lines of any time in them. A core begins a while later."""
+    site.latest_s = 120
+    site.run(120)
+    site.now_s += ago_s
+    site.latest_s = 8
+    site.begin_core([1, 2, 3])
+    site.run(1)
+    history = MemoryHistory([])
+    history.head, history.read_back = lambda: site.store.state.head(), site.lines.read_back
+    history.events_between, history.news = site.lines.events_between, site.inbox.news
+    (view := Published(history)).step_s = 0.5
+    return view
+
+
+@pytest.mark.parametrize(
+    "ago_s", [30, 400, open_case(1000, reason="Each half second of an older backlog is sought in all of it.")]
+)
+def test_a_backlog_s_events_are_found_by_one_pass_over_the_site_s_feed(site, monkeypatch, ago_s):
+    monkeypatch.setattr(own_lines, "_MOST_UNINDEXED", 1)
+    view, time_s, num_blocks = view_after_a_backlog(site, ago_s), START_S + 10, []
+    archive = site.store.archive
+    with mock.patch.object(archive.blocks, "table", wraps=archive.blocks.table) as read_index:
+        for _ in view.prepare(time_s):
+            site.run(len(num_blocks) < 5)
+            num_blocks.append(read_index.call_count)
+    due = GroundLines(archive).events_between(time_s - 19, time_s + 19, LAST_CURSOR, site.mask)
+    found = view.between(time_s - 19, time_s + 19)
+    assert len(due) > 100 and all(line in found for line in due if site.mask[list(line.arrays)].any())
+    assert num_blocks[-1] <= 20
+
+
+def test_a_backlog_s_lines_are_kept_only_while_they_are_asked_for(site, monkeypatch):
+    monkeypatch.setattr(own_lines, "_MOST_UNINDEXED", 1)
+    view, own = view_after_a_backlog(site, 400), site.inbox.own
+    list(view.prepare(START_S + 10))
+    site.run(30)
+    assert own.first <= BASE + 1
+    site.check()
+    site.run(65)
+    assert own.first > BASE + 119 * LINES_A_SECOND
+    site.check()

@@ -21,6 +21,8 @@ SCAN_REPORTS = 10_000
 """This is about a megabyte."""
 AT_HAND_S = 240.0
 """`read_back` reaches so far. A straggler is located in half of it, and its incident may be as old again."""
+BACKLOG_AT_HAND_S = 900.0
+"""It reaches so far for as long as it is asked to. That is 130 MB of the largest part's lines at its peak."""
 CLOCK_SLACK_S = 5.0
 """A line is stamped by the leader's clock and a report by its node's, and they agree far better than this."""
 

@@ -18,7 +18,16 @@ from typing import NamedTuple
 
 from msgspec.structs import force_setattr
 
-from soundfix.feed.history import AT_HAND_S, CLOCK_SLACK_S, Batch, Following, History, Revision, Verdict
+from soundfix.feed.history import (
+    AT_HAND_S,
+    BACKLOG_AT_HAND_S,
+    CLOCK_SLACK_S,
+    Batch,
+    Following,
+    History,
+    Revision,
+    Verdict,
+)
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
 from soundfix.site.feed.first_lines import FirstLines
@@ -49,6 +58,8 @@ _NEW_GROUND_SHARE = 0.02  # Fewer new arrays only fringe the margin, whose incid
 _LONGEST_STEP_S = 1e6  # This stands for no limit.
 _STEPS_AT_ONCE = 10  # Work that lacks no more than so many steps' reading does it without a pause.
 _MOST_PASSES = 3  # Ground that keeps growing must not put off for ever the work that waits for its past.
+_READS_BACK_A_STEP = 4  # Each takes up to 6 ms.
+_MOST_STEPS_BACK = 1500  # The largest site's feed is read back for BACKLOG_AT_HAND_S in so many.
 
 
 @dataclass(slots=True)
@@ -334,12 +345,28 @@ class Published:
     def _prepare_one(self, time_s: float) -> Iterator[None]:
         num_events, read_s = len(self.events), 0.0
         if self._partial or self._buckets[math.floor(time_s / _BUCKET_S)].recalled_age != self._age:
+            steps_left = _MOST_STEPS_BACK * self.is_dear(time_s)
             for number in _within_reach(time_s):
+                while steps_left and not self._read_back_for(time_s):
+                    steps_left -= 1
+                    yield
                 read_s += _BUCKET_S * self._load(range(number, number + 1))
                 if len(self.events) >= num_events + _EVENTS_A_STEP or read_s >= self.step_s:
                     yield
                     num_events, read_s = len(self.events), 0.0
             yield from self._recall_incidents(time_s)
+
+    def _read_back_for(self, time_s: float) -> bool:
+        """Return whether this time's events are as cheap to read as they will get. If not, read a little.
+
+        After a backlog, one moment's lines lie all over the feed, which history would sift for each bucket.
+        """
+        is_new = time_s > self._newest_s - LONGEST_GAP_S
+        # A new sound's incidents are left to `read_back`, since its line must not wait for them.
+        since_s = time_s - ((_REACH_BUCKETS + 1) * _BUCKET_S if is_new else _LONGEST_REACH_S)
+        return since_s <= self._newest_s - BACKLOG_AT_HAND_S or any(
+            self._history.read_back(since_s) for _ in range(_READS_BACK_A_STEP)
+        )
 
     def _recall_incidents(self, time_s: float) -> Iterator[None]:
         """Learn in small steps of the incidents that a sound at this time may join, whoever wrote them."""

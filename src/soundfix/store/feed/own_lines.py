@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.feed.history import AT_HAND_S
+from soundfix.feed.history import AT_HAND_S, BACKLOG_AT_HAND_S
 from soundfix.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.site.feed.places import SAW
@@ -33,6 +33,7 @@ ROW = np.dtype(
 
 _PIECE_LINES = 1024  # A search passes over so many at once.
 _MOST_UNINDEXED = 64  # Indexing costs as much for one message as for so many.
+_UNUSED_S = 60.0  # Lines from before AT_HAND_S are dropped once they have not been asked for in so long.
 
 
 class _Chunk(NamedTuple):
@@ -98,6 +99,10 @@ class OwnLines:
         """The archive has the lines up to the last of these."""
         self._since_s = math.inf
         """It has all that were published from this time on."""
+        self._newest_s = -math.inf
+        """When its last line was published."""
+        self._asked_s: dict[float, float] = {}
+        """By the start of each minute before AT_HAND_S: `_newest_s` when its lines were last asked for."""
         self._pieces, self._unindexed = deque[_Piece](), list[PackedLines]()
 
     def follow(self, arrays: Mask | None, archived: int) -> None:
@@ -111,12 +116,15 @@ class OwnLines:
         """Take the next lines, up to a cursor. It may have the first of them already."""
         if self.arrays is not None and len(lines):
             self._unindexed.append(lines[int(lines.heads["cursor"].searchsorted(self.last, "right")) :])
+            self._newest_s = float(lines.heads["published_s"][-1])
             if len(self._unindexed) >= _MOST_UNINDEXED:
                 self._index()
         self.last, self.archived = last, archived
 
     def read_back(self, archive: Archive, since_s: float, until_s: float = math.inf) -> bool:
         """Add a few earlier lines, if they were published in this span. Return whether there were none."""
+        if AT_HAND_S < self._newest_s - since_s < BACKLOG_AT_HAND_S:
+            self._asked_s[since_s - since_s % 60] = self._newest_s
         if self.arrays is None or since_s >= self._since_s:
             return True
         with archive.snapshot():
@@ -176,7 +184,10 @@ class OwnLines:
             return
         has_room = pieces and len(pieces[-1].rows) < _PIECE_LINES
         pieces.append(pieces.pop().followed_by(_Piece.of(lines)) if has_room else _Piece.of(lines))
-        while (last := pieces[0].lines.heads[-1])["published_s"] < lines.heads["published_s"][-1] - AT_HAND_S:
+        newest_s = float(lines.heads["published_s"][-1])
+        self._asked_s = {start: at_s for start, at_s in self._asked_s.items() if newest_s < at_s + _UNUSED_S}
+        kept_from_s = min([newest_s - AT_HAND_S, *self._asked_s])
+        while (last := pieces[0].lines.heads[-1])["published_s"] < kept_from_s:
             self.first = int(last["cursor"]) + 1
             self._since_s = max(self._since_s, math.nextafter(last["published_s"], math.inf))
             pieces.popleft()
