@@ -19,4 +19,5 @@ An independent check (by a model) that wrote none of these changes read every li
 | `bench/promises`, faults of helpers; `test_district_processes`, `test_stored_backups`, `test_front_handover` | They find processes below the fork server, or by their new titles. | They are as strict. Every helper has that title, so no fault has lost its target. |
 | `bench/park` | It also counts stored reports that nobody sent. | It is stricter. Lost and doubled reports are counted as before. |
 | `test_up`, a damaged archive | It overwrites only files. | It is as strict. The old loop would have raised an error at a folder. |
-| `test_history_by_ground`, `test_epochs`, `test_lost_sounds`, `test_other_machines`, `test_lag`, `test_layers`, `test_fuse`, `test_cracks`, `support/site/arbiter`, `support/site/racing` | Only names, stubs and set-up changed. | They are as strict. |
+| `test_history_by_ground`, `test_epochs`, `test_lost_sounds`, `test_other_machines`, `test_lag`, `test_layers`, `test_fuse`, `test_cracks`, `test_simd`, `support/site/arbiter`, `support/site/racing` | Only names, stubs and set-up changed. | They are as strict. |
+| `test_one_command`, a replaced history | It failed once by a [race](bugs/unarchived-history-passes-for-a-trial.md), and gained a case that forces it. | The product was mended, and the old case is unchanged. The new one passed in 83 s. Without the fix it was still waiting when the check stopped it at 150 s. |
