@@ -31,7 +31,7 @@ A district reads 1.2 to 1.45 reports for each of its own, so the first column's 
 | A district drops the whole site's map once it has cut its seed, and holds only its own ties. | The map was 64 MB for each district at 65,000 arrays. |
 | The backfill finds ids by bisection, and settles most of a backlog's reports by their cell of a grid. | Those were 6% each of its samples at 130,000 arrays. At 12,000 nothing changed. |
 | A round reads only the districts and the next report's id from the ledger's state. It had unpacked every part's regions and checkpoint, twice. | That was 4.7% of the samples at 130,000 arrays. With one part it takes 48 µs, for 160. |
-| A busy part's copies are sought together after its second looks, and their pairs stay in NumPy. | The search was 45 of an outage's 84 s of backfill, with 25 small searches of 0.4 s. Four large ones took 10.9 s, for 16.3, and found the same. |
+| The pairs of a search for copies stay in NumPy. A busy part also sought its copies together, but that [was undone](bugs/takeover-forgets-waiting-copies.md). | The search was 45 of an outage's 84 s of backfill, with 25 small searches of 0.4 s. Four large ones took 10.9 s, for 16.3, and found the same. |
 | A part's reader sifts the reports that are not yet archived in slices, and reads by ground any that have been archived since its job was given. | With a million such reports it takes 30 ms and 7 MB, for 120 ms and 178 MB. That read was 6% of the backfill's samples at the reserve. |
 | A thick window of the backfill is shorter on a large part. | A look at 115 s of 12,000 arrays took 1.4 GB, and one at 38 s takes 0.9 GB. |
 

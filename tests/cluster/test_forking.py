@@ -17,6 +17,7 @@ from soundfix.cluster.roles.worker import CALIBRATOR, WorkerEnded, start_process
 from tests.support.cluster.forked_jobs import describe, end, have_a_child, wait_for_ever
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.sites import eventually, group_is_gone
+from tests.support.open_bugs import open_bug
 
 JOBS = "tests.support.cluster.forked_jobs"
 
@@ -128,6 +129,29 @@ def test_a_child_that_has_not_begun_is_killed_without_waiting_for_a_busy_server(
         (child := Forked("soundfix test", print)).kill()
         print(child.wait())"""
     assert run_python(code).communicate()[0] == "-9\n"
+
+
+@open_bug("Only a server that ends or is paused is noticed.")
+def test_a_server_that_hangs_is_replaced(tmp_path, monkeypatch):
+    """Only the first server hangs. A mend will have a time limit, which this test must then shorten."""
+    (tmp_path / "hangs_once.py").write_text(
+        """if True:
+        import pathlib, signal
+        def load():
+            if not (mark := pathlib.Path(__file__).with_suffix(".hung")).exists():
+                mark.touch()
+                signal.pause()"""
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    code = """if True:
+        import signal
+        from soundfix.cluster.forking import Forked, fork_server
+        signal.alarm(5)
+        fork_server.start("hangs_once")
+        while Forked("soundfix test", len).wait():
+            pass"""
+    with run_python(code) as owner:
+        assert owner.wait() == 0
 
 
 def test_nobody_waits_for_a_server_that_cannot_start():

@@ -1,5 +1,7 @@
 """A late report among prompt ones costs little, and still completes its sound."""
 
+from collections import Counter
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,8 @@ from soundfix.site.backfill import backfill, copies, past
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
 from soundfix.site.feed.repeats import Repeats
 from tests.support.locate.forest import START_S, hear
+from tests.support.open_bugs import open_case
+from tests.support.site.feed_rules import check_order
 from tests.support.site.site import Run
 from tests.support.site.stage import GROVE, Stage, shots
 
@@ -102,13 +106,43 @@ def test_a_busy_part_seeks_the_copies_of_many_lines_at_once(monkeypatch):
     assert ids <= set().union(*sought) and sum(not ids.isdisjoint(each) for each in sought) <= 5
 
 
-def compared_and_merged(step_s):
+def step_clocks(run, step_s, since_s, until_s=np.inf):
     """Half of the clocks in the middle of a busy site step, and no calibration ever shows it."""
-    run = Run(make_world("fernmoor", 18, num_arrays=800, duration_s=40))
     reports, calibration = run.history._reports, run.calibration
     xy_m = calibration.placements["position_m"][calibration.arrays["placement"][reports["array"]], :2]
     is_stepped = (reports["array"] % 2 == 0) & (np.hypot(*(xy_m - xy_m.mean(axis=0)).T) < 1200)
-    reports["array_time_s"][is_stepped & (reports["received_s"] > run.now_s + 20)] += step_s
+    time_s = reports["received_s"] - run.now_s
+    reports["array_time_s"][is_stepped & (since_s < time_s) & (time_s < until_s)] += step_s
+
+
+def sounds_that_stand_twice(has_stragglers, loss_s):
+    world = make_world("fernmoor", 18, num_arrays=400, duration_s=70)
+    of_event = world.origins["event"]
+    is_prompt = (of_event >= 0) & (world.reports["received_s"] - world.events["time_s"][of_event] < 8)
+    run = Run(world, np.where(is_prompt | has_stragglers, 0.0, np.inf))
+    step_clocks(run, 1.5, 10, 35)
+    run.start()
+    if loss_s:
+        run.until(loss_s)
+        run.sites.clear()
+        run.start()
+    run.until(130)
+    lines = [each for each in check_order(run.feed).values() if each.location.status == "located"]
+    counts = Counter(Counter(run.true_events[each.report_ids].tolist()).most_common()[0][0] for each in lines)
+    return {sound for sound, count in counts.items() if sound >= 0 and count > 1}
+
+
+@pytest.mark.parametrize(
+    "has_stragglers", [False, open_case(True, reason="Lines that wait to be compared are in no checkpoint.")]
+)
+def test_a_takeover_of_a_busy_part_leaves_no_more_copies_standing(monkeypatch, has_stragglers):
+    monkeypatch.setattr(backfill, "_BUSY_HZ", 100.0)
+    assert sounds_that_stand_twice(has_stragglers, 52) <= sounds_that_stand_twice(has_stragglers, None)
+
+
+def compared_and_merged(step_s):
+    run = Run(make_world("fernmoor", 18, num_arrays=800, duration_s=40))
+    step_clocks(run, step_s, 20)
     queue, compared = run.start()._leader.backfill, []
     seek, queue.seek_copies = queue.seek_copies, lambda lines: (compared.extend(lines), seek(lines))
     run.until(90)

@@ -119,8 +119,6 @@ class Backfill:
         self._old_turn_s = -np.inf
         self._stragglers, self._straggler_sweeps = WaitingStragglers(), list[Iterator[bool]]()
         self._uncompared, self._compared_s = list[Revision](), -np.inf
-        self._is_busy = False
-        """Whether the reports that were last noted came at a busy part's rate."""
         self._now_s, self._num_releases = -np.inf, 0
         self._num_settling = 0
         """How many sweeps wait, in this step, for the live locator to finish with their sounds."""
@@ -146,8 +144,7 @@ class Backfill:
     @property
     def idle_until_s(self) -> float:
         """A time before which it will do nothing, unless it is told more."""
-        is_waiting = self._uncompared or len(self._stragglers.rows)
-        if self._sweeps or self._old_sweeps or is_waiting or not self._misreadings.settled:
+        if self._sweeps or self._old_sweeps or len(self._stragglers.rows) or not self._misreadings.settled:
             return -np.inf
         return min(self._debtors.next_sweep_s(), self._old_debtors.next_sweep_s())
 
@@ -213,8 +210,8 @@ class Backfill:
 
     def seek_copies(self, lines: list[Revision]) -> None:
         """Compare some events with their neighbours, though none of their reports is owed a look."""
-        if self._is_busy or len(self._stragglers.rows):
-            # A busy part may have some every second, and each search reads all the events of its time.
+        if len(self._stragglers.rows):
+            # A busy part may have some every second.
             self._uncompared += lines
             return
         for line in lines:
@@ -254,8 +251,7 @@ class Backfill:
             self._old_sweeps.append(self._run(self._old_debtors, sweep))
         if not self._straggler_sweeps and len(due := self._stragglers.due(now_s, WINDOW_S)):
             self._straggler_sweeps.append(self._sweep_stragglers(due))
-        may_wait = self._is_busy or len(self._stragglers.rows)
-        if self._uncompared and (now_s > self._compared_s + WINDOW_S or not may_wait):
+        if self._uncompared and (now_s > self._compared_s + WINDOW_S or not len(self._stragglers.rows)):
             self._compare_together(now_s)
 
     def work(self, now_s: float) -> None:
@@ -284,7 +280,6 @@ class Backfill:
     def _take_noted(self) -> None:
         """Owe a look to the reports that the live locator passed over, and doubt any that it may misread."""
         if not self._noted:
-            self._is_busy = False
             return
         reports, read_s, epoch = joined(*self._noted), np.concatenate(self._read_s), self._noted_epoch
         time_s, self._noted, self._read_s = epoch.clock_index.read(reports)[1], [], []
@@ -292,8 +287,7 @@ class Backfill:
         clocked = np.append(epoch.clocked, False).take(reports["array"], mode="clip")
         late, sounded = read_s - time_s >= LATE_S, reports["kind"] != HEARTBEAT_KIND
         cut_short = time_s < self._whole_from_s(reports["array"]) + _WAY_S
-        is_busy = bool(sounded.sum() > _BUSY_HZ * max(read_s[-1] - read_s[0], _LEAST_COUNTED_S))
-        self._is_busy = is_busy
+        is_busy = sounded.sum() > _BUSY_HZ * max(read_s[-1] - read_s[0], _LEAST_COUNTED_S)
         if (late & sounded).sum() < _RARE_SHARE * sounded.sum():
             late = read_s - time_s >= _RARE_LATE_S
             if is_busy:
