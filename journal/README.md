@@ -30,8 +30,11 @@ index, which begins with those that are open.
 - [A cold start by districts on a third of a core](a-cheap-cold-start.md)
 - [A province's cold start on full machines](a-cold-start-on-full-machines.md)
 - [A delay for each link](a-delay-for-each-link.md)
+- [A lighter locator](a-lighter-locator.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
+- [A node, item by item](a-node-by-the-entry.md)
+- [A part reads only its own past](a-parts-own-past.md)
 - [A quiet reserve](a-quiet-reserve.md)
 - [A second map: what may end a frame](a-second-map.md)
 - [The cost of a settled calibrator](a-settled-calibrator.md)
@@ -53,6 +56,7 @@ index, which begins with those that are open.
 - [Clients that are behind](catching-up.md)
 - [Existing tests that were changed for 0.6.0](changed-tests-0.6.0.md)
 - [Existing tests that were changed for the estimator and the faster data plane](changed-tests-0.8.0.md)
+- [Existing tests that were changed for the speed of large sites](changed-tests-0.9.0-speed.md)
 - [Existing tests that were changed for 0.5.0](changed-tests.md)
 - [Remembering changes, and two devices with one name](changes-and-namesakes.md)
 - [Cheap requests](cheap-requests.md)
@@ -109,6 +113,7 @@ index, which begins with those that are open.
 - [Running saws and engines](lasting-sources.md)
 - [Writes that land late](late-writes.md)
 - [What a map from ties may learn, and how it takes that back](learning-from-chance.md)
+- [Lending idle processors, and a pause that is one](lending-idle-processors.md)
 - [A slower link, or a step of the clocks?](link-or-clock.md)
 - [The screen, as products of signatures](link-screen.md)
 - [Linking a district once](linking-once.md)
@@ -130,6 +135,7 @@ index, which begins with those that are open.
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One frame through a busy spell](one-frame.md)
 - [One gate for an array](one-gate.md)
+- [One loaded process](one-loaded-process.md)
 - [One log, and a ledger that decides](one-log.md)
 - [One measurement model, and flat arrays](one-measurement-model.md)
 - [One owner of the working map, and one model of a clock](one-owner-of-the-working-map.md)
@@ -179,6 +185,7 @@ index, which begins with those that are open.
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
 - [The ellipses of birds' songs](songs.md)
 - [A spare takes a dead replica's place](spares.md)
+- [Standbys that are there when needed, and a quick first plan](standbys-when-needed.md)
 - [Standbys: a majority stays hot](standbys.md)
 - [Starting a busy site from its fixes, and handing the map back](starting-a-busy-site-from-fixes.md)
 - [Starting from a survey, and real shots through the front door](starting-from-a-survey.md)
@@ -208,6 +215,7 @@ index, which begins with those that are open.
 - [What a token can learn, forge and fill](tokens-and-leaks.md)
 - [Times whose seconds and fractions roll over apart](torn-times.md)
 - [Trusting ties only as far as they were checked](trusting-ties.md)
+- [Twelve machines, and then twenty](twelve-machines.md)
 - [A location from two reports](two-reports.md)
 - [Ties in one plane, and the width of tied ellipses in hills](two-slopes.md)
 - [The two steps, the refinement, and what biased them](two-step-calibration.md)
@@ -218,6 +226,7 @@ index, which begins with those that are open.
 - [Warm standbys, and where a part's time goes](warm-standbys.md)
 - [Odds that follow the weather](weather.md)
 - [What a core pays](what-a-core-pays.md)
+- [What a settled district pays, and a backfill](what-a-district-pays.md)
 - [What a node pays](what-a-node-pays.md)
 - [Weighing what a reboot did](what-a-reboot-did.md)
 - [What a restore keeps for radios and for rangers' tools](what-a-restore-keeps-for-others.md)
@@ -226,8 +235,10 @@ index, which begins with those that are open.
 - [What reaches a phone](what-reaches-a-phone.md)
 - [Where a province's time goes](where-the-time-goes.md)
 - [A history is copied or replaced whole](whole-histories.md)
+- [The whole feed of a large site](wide-streams.md)
 - [Ellipses where sounds crowd](worst-area.md)
 - [The write path on small machines](write-path.md)
+- [Writing a step's lines together, and shorter chores](writing-lines-together.md)
 - [What a young map from ties may claim](young-maps.md)
 
 ## Work that was not shipped

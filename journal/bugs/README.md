@@ -58,9 +58,9 @@ has the limits of the design, of which some are here too because they have such 
 | A frame of under 25 arrays can be up to 3% too small or large, and its ellipses miss more often. | None. It was seen in runs of many hours. Ten small frames of plain physics were within 0.7%. |
 | With a few sounds a day and no ties, an event's `time` can be a second out, and up to 2% of sounds may stay published twice. | None. It takes weeks of such a site, which `bench.slow_sites` plays as `daily`. |
 | Where reports have no level or duration, about one line in ten of lightning that strikes the ground can miss by tens of metres. | `locate/test_sky.py::test_the_ellipse_of_a_stroke_on_the_ground_holds_its_channel_with_no_levels` |
-| Thunder 100 to 500 m above arrays that give no elevations [alerts as a gunshot](near-thunder-alerts-at-flat-arrays.md), eight times in ten. With elevations it does two times in ten. Release 0.8.0 did not have this. | `site/test_kinds.py::test_nor_does_a_clap_over_arrays_that_give_no_elevations` |
+| Thunder under about 150 m above the arrays, or from beyond them, can [alert as a gunshot](near-thunder-alerts-at-flat-arrays.md). Over arrays with no elevations, about one clap in ten from 100 to 500 m up does, and 7 of 54 in a storm of real clips. Release 0.8.0 did not have this. | `site/test_kinds.py::test_nor_does_a_clap_over_arrays_that_give_no_elevations` |
 | If all arrays overstate their levels, loud sounds of other kinds alert as shots. On a still night 2, 5 and 38 of 81 did, with levels 0, 10 and 20 dB too high. | None. Those reports are the same as a louder sound's. |
-| A cliff's echo of a loud shot can open an incident of its own, more often than in release 0.8.0: 12 shots gave 27 incidents for 17. Far thunder that every array calls a shot alerted 4 times in 15, for once. | None. Each was seen on one seed. |
+| A [cliff's echo](cliff-echo-opens-an-incident.md) that is located has an incident of its own, which says that it may be an echo. Far thunder that every array calls a shot alerted 4 times in 15, for once in release 0.8.0. | None. Each was seen on one seed. |
 | An engine that arrays call `gunshot`, and report together once a minute, [opens an incident each minute](long-engine-alerts-every-minute.md). | `site/test_kinds.py::test_nor_is_it_a_shot_a_minute_if_its_arrays_call_it_a_gunshot` |
 | On a quiet forest that grows in districts, [just over 5% of ellipses miss](growing-forest-misses.md). | `districts/test_changing_plans.py::test_at_most_one_in_twenty_of_a_growing_forest_s_ellipses_misses` |
 | A report that both a replaced history and the recovered site received keeps the site's time of receipt, so a withdrawal that begins between the two covers it. | `cluster/test_giving_back.py::test_a_report_that_both_histories_received_goes_by_the_earlier_receipt` |
@@ -72,10 +72,10 @@ has the limits of the design, of which some are here too because they have such 
 | If a ranger changes a TAK marker's type, position or remarks and then puts them back, the next update brings the change back. | `connectors/test_tak_undone_edits.py::test_an_update_does_not_bring_back_an_edit_that_the_ranger_has_undone` |
 | After a busy spell, a moved array's new tie waits for sounds if under three quarters of the arrays have ties, or if the frame is `unconfirmed`. The array keeps its old place until then. | `calibrate/estimator/test_slow_recoveries.py::test_a_new_tie_acts_soon_after_a_busy_spell_where_a_third_of_the_arrays_have_none` |
 | If the first heartbeats of just one or two rebooted arrays are late, their clocks stay wrong by as much until the next fit, up to 15 minutes later. | `calibrate/estimator/test_slow_recoveries.py::test_clocks_that_began_late_are_right_at_a_shot_after_their_second_heartbeats` |
-| If every array of a map from ties was really moved, removing the old ties puts their past at the new places, so keep the old ties. Release 0.8.0 did not have this. | `calibrate/estimator/test_changed_ties.py::test_the_past_of_a_site_that_was_moved_whole_outlasts_its_old_ties` |
-| Clearing a quiet site's ties and undoing that forgets what older sounds had taught, so arrays that sounds had found moved go back to their ties. Release 0.8.0 did not have this. | `calibrate/estimator/test_changed_ties.py::test_what_sounds_taught_outlasts_clearing_the_ties_and_undoing_that` |
 | In one test world with a link 14 s slower, 5 shots stay doubled where release 0.8.0 doubled 3. With debts that lie over 100,000 reports apart 15 do, some with no `may_repeat`. | None. It is not traced, and any change of calibration reorders that world. |
 | For some seconds after a stop of over five minutes, `status` may say that the machines have too little idle time. | None. It was seen once, and the age that it gives is true. |
+| An untied map that automatic fire has made [mixes its rounds](untied-map-mixes-rounds.md) in about one event in twelve. Those are near the gun. | `site/test_untied_bursts.py::test_each_located_event_is_of_one_round` |
+| With no elevations, on a still night with a loud sound each minute, 4 of 64 real shots said that they may be thunder. A busy part with no thunder also once took a corner's reports for a peal, and marked 11 lines so. | None. The first takes the real clips (`bench.audio.alerts --flat`), and the second was seen on one recording. Neither is traced. |
 
 ### Lost data
 
@@ -89,8 +89,6 @@ has the limits of the design, of which some are here too because they have such 
 | While a node reaches no other, the uplinks that only it got, by webhook or at QoS 0, are on its disk alone. | `connectors/test_losses_are_shown.py::test_a_held_uplink_outlasts_the_only_disk_that_has_it` |
 | A request that failed as its node died can [take effect when that node returns](returning-node-destroys-records.md), unless a later one has overtaken it. | None. The node cannot know that it did not confirm that request, and dropping a confirmed one would lose data. |
 | An update can replace an edit that a ranger saved a moment earlier in [EarthRanger](../../docs/ranger-tools.md#earthranger), and an edit of soundfix's marker in [TAK](../../docs/ranger-tools.md#tak) that was not shared, or whose server keeps no history. | `connectors/test_rangers_work_stands.py::test_a_location_that_is_set_between_a_look_and_an_edit_stays` |
-| Two nodes that are cut off together [acknowledge the uplinks of the first 20 s](cut-off-pair-acknowledges.md), which are lost if both machines are. | `connectors/test_uplink_copies.py::test_two_nodes_that_reach_no_replica_leave_a_copy_with_the_broker` |
-| Under MQTT 3.1.1, uplinks that a broker's full queue dropped go unreported. | `connectors/test_full_queue_after_a_power_cut.py::test_a_full_queue_is_known_even_if_the_broker_sends_it_twenty_at_a_time` |
 | Decay in a long stored history is unseen until that piece's turn to be read back, which can be a hundred backups later. | None. Reading it all each time would download all of history each day. |
 | If `detect --keep-clips` runs twice with one `--boot` and one folder, a sound with the `seq` and kind of an earlier one gets no clip. Nothing is printed, and its name leads to the earlier sound's audio. | `detect/test_clips_of_two_runs.py::test_each_shot_has_its_clip_though_two_recordings_are_given_one_boot` |
 
@@ -124,7 +122,6 @@ has the limits of the design, of which some are here too because they have such 
 | A site that is switched on in rain or birdsong takes that for its usual clutter. It can publish false events made of songs, and is marked `deafened` only above about three reports a second an array. | None |
 | Up to two faint sounds in 1,000 are lost under an aircraft, and one in 2,000 of a storm. Over arrays that cannot measure elevation, a faint saw takes half a minute or more, and one in 33 was lost. | None |
 | On a site of over 130 reports a second, a shot that cannot be located gets no line if every node that had read it restarts within 15 s. | None |
-| After over 4,000 false names have reported, newly tied arrays stay out of use, and their shots get no position. Retiring the names mends it. | `districts/test_ties_among_false_names.py::test_newly_tied_arrays_are_given_to_a_calibrator` |
 | On a map from ties, two bursts of reports that fit no one source, soon after a power cut, can take their unmoved hearers out of use until later shots bring them back. | `calibrate/estimator/test_slow_recoveries.py::test_two_bursts_that_fit_no_source_cost_no_array_its_place` |
 | At a busy site, a loud shot from 1 to 2 km beyond the arrays is not located. | `site/test_far_shots_at_a_busy_site.py::test_shots_from_over_a_kilometre_out_are_located` |
 | After a step of the clocks, a shot with too few datable reports [is only announced](undatable-shots-are-only-announced.md), and never gets a position. | `site/test_any_order_hard_worlds.py::test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their_bounds` |
@@ -154,7 +151,7 @@ has the limits of the design, of which some are here too because they have such 
 | Saws teach a map from ties nothing, so a site that has heard only saws has no headings. In a site that is cut into districts, a shot that arrays of two districts heard gets no joint solution. | None |
 | A site of 1,200 arrays or more first tries to link them only after 200 s if there is a chorus, or if no sound links over 3% of them. While its [draft from fixes](../drafts.md) is in force, 0.2 to 0.3% of events are ghosts and about 0.5% twins, and locating takes twice the CPU time. | None |
 | `z` can shift by tens of metres when a busy spell ends. If a third of the arrays are moved one way and tied again during a spell, the frame is renamed, and ellipses are 150 m for about 20 s. | None |
-| With `calibration.true_clocks`, a machine whose own clock is slow holds every position back by about as much. No problem names the machine's clock. | `site/test_slow_machine_clock.py::test_shots_are_located_promptly_whatever_the_machine_s_clock_says` |
+| With `calibration.true_clocks`, a machine whose own clock is slow [holds every position back](slow-machine-holds-back-true-clocks.md) by about as much. No problem names the machine's clock. | `site/test_slow_machine_clock.py::test_shots_are_located_promptly_whatever_the_machine_s_clock_says` |
 | `soundfix detect` holds each bang's report for about 0.7 s to label it. With that wait, only about 74 to 83% of a busy site's sounds are located within 2 s, where 99% are promised. | `site/test_wait_with_the_detector.py::test_nearly_all_of_a_busy_site_s_sounds_are_located_within_two_seconds` |
 | After a crew's round, or after arrays were swapped, first ellipses can be three to twenty times as large as in release 0.8.0. | None. Each was seen on one seed, and is not traced. |
 
@@ -175,13 +172,14 @@ has the limits of the design, of which some are here too because they have such 
 | If a replica dies in a power cut, or under ten minutes before one, the others wait for it or for [one command](../../docs/operations.md#failures-that-need-a-person). | None |
 | A replica that has restarted, or was away for ten minutes, has no vote for a second or two after its return. If another of three dies for good before that, the site needs `recover --without`, and the feed's numbers jump. With one of five replicas paused, another takes 10 to 20 s to regain its vote. | `cluster/test_open_waits.py::test_one_of_three_replicas_keeps_its_vote_through_a_restart`<br>`cluster/test_members.py::test_a_replica_regains_its_vote_without_waiting_for_a_silent_one` |
 | With one slow disk and another of three nodes down, etcd holds an election now and then. | `cluster/test_slow_links_and_disks.py::test_a_site_runs_steadily_with_one_slow_disk_and_another_node_down` |
-| Beside busy cores, all of a machine's backfills and districts share one processor. So an outage's sounds, or [a backlog while parts move](moving-parts-hold-up-backlog.md), can wait for minutes while other processors are idle. `status` shows the backlog. | `cluster/test_idle_processors.py::test_the_background_gets_the_processors_that_live_work_leaves_idle` |
 | A single node stops, and asks for a restore, if locating or calibration needs a segment that is past rebuilding. | `cluster/test_spare.py::test_a_single_node_goes_on_though_a_lost_segment_has_reports_that_it_has_yet_to_judge` |
 | Resuming feed clients share no work if their filters all differ or their tokens have sections, so a large crowd of them may stay behind. That is listed as a problem. | None. It was found by reading, and takes a thousand clients. |
 | On full cores, new ties wait 8 to 18 s behind the estimator, and shots meanwhile go by the old ones. | None. It takes a full machine. |
 | A replica that returns after a spare has taken its place never gets that place back. If the spare stands beside another replica, one location then holds the majority with no warning, and its loss stops the site. | `cluster/test_spares_after_outages.py::test_no_building_is_left_with_the_majority_after_another_building_s_outage` |
 | A replica that can call the others but cannot be called, as behind a new firewall, is removed and joins again without end. No spare takes its place, so the next failure of a replica stops a site of three. | `cluster/test_spares_after_outages.py::test_a_spare_replaces_a_replica_that_can_call_the_others_but_cannot_be_called` |
 | A sender that shuts down its own side of the connection after a request, as `ncat` does, gets no answer, and its reports may not be stored. | `web/test_half_closed_requests.py::test_a_sender_that_has_shut_down_its_own_side_is_answered` |
+| A takeover is silent for 1.5 s if its standby was cold, and for up to 2.5 s if there was none. [The standbys' entry](../standbys-when-needed.md) has the cause. | None. It is a timing, which `bench.large_takeover` shows. |
+| After a power cut at peak, a province's nodes are ready in 17 to 20 s, and half of its sounds are [still late](../twelve-machines.md#a-power-cut-a-start-from-fixes-and-a-quiet-reserve) 40 to 70 s after their start. Gateways that resend in order put live sounds behind the backlog. | None. It takes six machines. |
 
 ### Size and cost
 
@@ -193,7 +191,7 @@ has the limits of the design, of which some are here too because they have such 
 | A slow HTTPS client that catches up on the feed costs its node 0.35 to 0.43 MB, where release 0.7.0 took 0.28. So 5,000 would take the node past 2 GB. The cause is not traced. | None |
 | A mapped province of 65,000 arrays is held, but [misses some targets](../../docs/sizing.md#the-province). A site of 130,000 is [not quite held](../../docs/sizing.md#past-the-province). | None |
 | A gateway that sends its oldest reports first is late until its backlog has drained, which is slow on full machines. `soundfix.forwarder` sends fresh ones first. | None |
-| At 260,000 arrays, a node's event loop would take 0.53 to 0.64 of a core, and up to 0.75 if it gathers the log's entries or serves an admin's whole feed, as measured with scripted peers. A summary of that whole site takes 7 to 14 s. | None |
+| At 260,000 arrays a node's own process takes 0.5 to 0.8 of a core. A summary of that whole site takes 7 to 14 s. | None |
 | A node's front process relieves it only of HTTP. Uplinks by MQTT or webhook are still read on its event loop, and do not leave a node that lags. | None |
 | Only one slow machine in six is relieved of its gateways and clients, and only while no other node is late. | None |
 | Hundreds of feed clients that reconnect at once and never back off can keep each other from being served by a busy node, and slow its acknowledgements. The Python client backs off. | None |
@@ -204,7 +202,10 @@ has the limits of the design, of which some are here too because they have such 
 | A quiet day of 60 arrays takes 20 s to replay if the site has no ties. | None |
 | A quiet day of 300 arrays takes 24 s to replay, and one of 60 arrays 33 s if each sends 500 false reports. | None |
 | The archive writes 2.8 times what it keeps. Until an upgraded one is converted, a search that finds little is ten times as slow. | None |
-| After a power cut, one node of a province can take most districts, and keep them. One late peer also cuts every node's intake of a backlog a hundredfold. | None. It takes six machines. |
+| On starved nodes of a quiet reserve, all 51 districts once moved to one node, which then took 16 GB. They had not moved back after five minutes. | None. It was seen once, at 260,000 arrays, and is not traced. |
+| A quiet reserve on three nodes takes [15 to 17 GB on each](../../docs/sizing.md#an-idle-site) while it settles, and 8 of 46 first gunshots were later than 2 s or had no line. None of its 54 lone reports of a saw's stroke was located, which is not traced. | None. It takes 50 GB. |
+| Some processes pass 2 GB on the largest sites. The first node reached 4.5 GB while 19 others copied its archive, the calibrator that first cuts a stored map of 260,000 arrays 2.6 GB, and backfills 2.2 GB after an overload. | None. It takes twenty machines. |
+| A node that is slowed to a tenth logs uvloop's "Fatal error on SSL protocol" many times. | None. It is not traced, and no harm was seen. |
 
 ### Exposure
 
@@ -231,6 +232,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [The backfill met a damaged block and told no one](backfill-keeps-damage-to-itself.md)
 - [Each job of the backfill left a connection to the archive open](backfill-leaves-connections-open.md)
 - [The backfill published a line in a frame that had been merged away](backfill-publishes-dead-frame.md)
+- [A backfill's process reached 2 GB](backfill-reaches-two-gigabytes.md)
 - [The backfill read a whole year again after every epoch](backfill-rereads-the-year.md)
 - [Shots that rebooted arrays delivered late kept the time of their delivery](backlog-after-reboot-gets-wrong-times.md)
 - [A backlog of several arrays was sent again for ever, also as uplinks](backlog-never-drains.md)
@@ -276,6 +278,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A chain of backups in which a name recurred could not be restored](chain-of-backups-cannot-be-restored.md)
 - [On a new site, saws, thunder, rain and birds were published as bangs](chance-bangs-on-vague-clocks.md)
 - [On busy ground, chance pairs of reports were learned as retriggers](chance-chains-taken-for-retriggers.md)
+- [After a power cut, a district took its backlog for a step of clocks](chance-step-among-backlogs.md)
 - [One report each of three shots makes a line (partly open)](chance-triples.md)
 - [During an upgrade a change could be left without its author or receipt](change-half-made-in-upgrade.md)
 - [Moves got no second look once the numbers of changes had begun again](change-numbers-begin-again.md)
@@ -283,8 +286,10 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A reader of a growing chunk got some lines twice](chunk-gives-lines-twice.md)
 - [A node claimed a seat from a stale reading](claims-from-a-stale-reading.md)
 - [On a clear day, alerts and evidence spoke of a storm](clear-day-alerts-say-thunder.md)
+- [Clearing the ties and undoing that forgot what sounds had taught](cleared-ties-forget-what-sounds-taught.md)
 - [Cleared ties left wrong positions in the tools](cleared-ties-stay-in-tools.md)
 - [The Python client could miss lines just after its feed had opened](client-gap-before-its-first-cursor.md)
+- [A cliff's echo opened an incident of its own, with no caution (mostly fixed)](cliff-echo-opens-an-incident.md)
 - [A map from sounds misdated held reports that stated their ages](clipped-ages-on-a-map-from-sounds.md)
 - [After a step of 20 s nothing was located promptly for ten minutes](clock-step-stops-live-locating.md)
 - [Other data after a closed WAV was heard as a sound](closed-wav-trailer-is-heard.md)
@@ -310,7 +315,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [The new column of a CSV export was not at the end](csv-column-is-not-at-the-end.md)
 - [A cut export passed for whole by HTTP/1.0](cut-download-passes-for-whole.md)
 - [A cut-off node acknowledged uplinks from one disk when its spare connection was refused](cut-off-node-acknowledges-alone.md)
-- [Two nodes that are cut off together acknowledge uplinks that no replica has (open)](cut-off-pair-acknowledges.md)
+- [Two nodes that were cut off together acknowledged uplinks that no replica had](cut-off-pair-acknowledges.md)
 - [The daily check stopped nodes for good](daily-check-stops-nodes.md)
 - [One flipped bit in the archive's first page kept a replica out for good](damage-not-recognised.md)
 - [With a damaged block on most replicas, the log was never trimmed](damaged-archives-stop-trimming.md)
@@ -334,6 +339,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A False that the ranger had discarded landed later, and hid a confirmed shot](discarded-false-lands-later.md)
 - [A discarded False still landed, if the Confirmed came just before the tap](discarded-false-passes-unseen-confirm.md)
 - [Distant bangs or thunder made a quiet site throw its map away](distant-shots-unplace-the-site.md)
+- [After a power cut one node took most districts, and kept them](districts-pile-on-one-node.md)
 - [A district stopped on a busy machine, and mended no reboot during a solve](districts-starve-or-stall.md)
 - [A dog that barked at a shot got it retracted, and kept a new site from learning](dog-retracts-a-shot.md)
 - [A double tap marked a real gunshot false](double-tap-marks-false.md)
@@ -365,6 +371,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Faint sounds took healthy arrays out of use](faint-sounds-unplace-sound-arrays.md)
 - [A False covered a shot that had reached the page but was not drawn yet](false-covers-undrawn-shot.md)
 - [A false mark hid a shot that the ranger had never seen](false-mark-hides-unseen-shot.md)
+- [False names kept newly tied arrays out of use](false-names-keep-tied-arrays-out.md)
 - [A False on a withdrawn incident hid the shot that revived it](false-on-withdrawn-hides-new-shot.md)
 - [A restarted calibrator listed reboots that never happened](false-reboots-after-restart.md)
 - [A new array was recorded as turned, though nobody had touched it](false-turn-of-a-new-array.md)
@@ -401,6 +408,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A stopped node on a full or read-only disk could not be backed up](full-disk-blocks-backup.md)
 - [A full disk gave a traceback and left part of a file](full-disk-in-backup-or-restore.md)
 - [After its disk had been full, a replica looked well but had no vote](full-disk-silent-loss-of-vote.md)
+- [Under MQTT 3.1.1, uplinks that a full queue dropped went unreported](full-queue-unreported-under-3-1-1.md)
 - [A restore took a replica with a full disk for one with no history](full-replica-not-heeded.md)
 - [Ellipses of a quiet site missed throughout a gale](gale-over-a-quiet-site.md)
 - [Drizzle and several saws make ghosts on a new quiet site](ghosts-in-drizzle-and-among-saws.md)
@@ -556,6 +564,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [One flipped bit spoiled every scheduled backup, unseen](one-bit-spoils-every-stored-backup.md)
 - [One device under two names counted as two witnesses](one-device-two-names.md)
 - [One array that flooded made a node drop every other array's uplinks](one-flood-drops-all-uplinks.md)
+- [One late peer held up every node's backlog](one-late-peer-holds-up-every-backlog.md)
 - [One lost clock stopped a quiet site's checks of its time (fixed)](one-lost-clock-stops-site-time.md)
 - [One refused notice, or many expiring tokens, stopped every notice](one-notice-stops-the-rest.md)
 - [One shot proved the places of arrays that had changed spots](one-shot-proves-swapped-arrays.md)
@@ -604,6 +613,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A pasted token lost the feed, and an old link wiped a good token](page-token-slips.md)
 - [The page's verdict differed from the service's](page-verdict-differs.md)
 - [A part retracted a right shot as a copy of the next one](part-retracts-right-shots.md)
+- [Paused districts and backfills still took most of a processor](paused-background-fills-a-processor.md)
 - [A paused calibrator kept its seat](paused-calibrator-not-replaced.md)
 - [A paused search process hung every search, and the alerts behind one](paused-historian-hangs-searches.md)
 - [A leader that woke from a pause changed an EarthRanger event's state](paused-leader-changes-event-state.md)
@@ -707,6 +717,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [After a restore, a removed replica took its vote back](removed-replica-returns-after-restore.md)
 - [A replica that the operator had removed voted again](removed-replica-takes-its-vote-back.md)
 - [Removing a tie took back a real move](removed-tie-undoes-a-proven-move.md)
+- [Removing a moved site's old ties put its past at the new places](removed-ties-move-a-moved-site-s-past.md)
 - [A map from ties kept what removed ties had told it](removed-ties-stay-in-force.md)
 - [A renamed table neither corrected nor retracted what it had sent](renamed-table-amends-nothing.md)
 - [A renewed certificate was not used, and the old one expired](renewed-certificate-unused.md)
@@ -868,6 +879,8 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Slow HTTPS clients cost 1.2 MB each](slow-https-clients-pass-2-gb.md)
 - [A site on slow links never resumed after a power cut](slow-links-never-resume.md)
 - [A node that restarted beside a slow log stamped reports early (fixed)](slow-log-sets-clock-early.md)
+- [With true clocks, a slow machine holds every position back (open)](slow-machine-holds-back-true-clocks.md)
+- [A machine that was too slow to be ready kept etcd's lead](slow-machine-keeps-etcds-lead.md)
 - [The slowest arrays take over 20 s to return after a reboot (partly fixed)](slow-return-after-a-reboot.md)
 - [A slow webhook was not sent two gunshots in five, and nothing said so](slow-tool-lacks-gunshots.md)
 - [Shots 3 to 6 s apart passed for a noise that goes on](slow-volleys-pass-for-noise.md)
@@ -904,6 +917,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Clock steps in a quiet forest misdated shots](steps-in-a-quiet-forest.md)
 - [A step and its reversal inside one backlog go unseen (open)](steps-that-cancel-in-a-backlog.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](stop-id-bit-splits-replicas.md)
+- [A node's stop waited for a fork server that was compiling](stop-waits-for-a-compiling-fork-server.md)
 - [A test that stopped its site lost the port to another test](stopped-test-site-loses-its-port.md)
 - [A store whose listings have no ETag took no backup](store-without-etags-takes-no-backup.md)
 - [Names that reported once kept a quiet site from ever having a map](strangers-keep-a-site-from-its-tied-map.md)
@@ -968,6 +982,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [Two tables with one `url` left an EarthRanger event active](two-tables-make-event-active.md)
 - [Two tests failed once on a full machine](two-tests-raced-the-machine.md)
 - [A report that two tokens brought was withdrawn with the first](two-tokens-one-withdrawn.md)
+- [A recovered history that was only in the log passed for a trial](unarchived-history-passes-for-a-trial.md)
 - [An array was called calibrated at a wrong tie that no sound had checked (fixed)](unchecked-tie-called-calibrated.md)
 - [Shots that no clock can date are only announced (open)](undatable-shots-are-only-announced.md)
 - [An undo of ties that a later set had replaced made an empty version](undo-makes-an-empty-version.md)
@@ -987,6 +1002,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [A segment with a bad sector was never mended](unreadable-segment-never-mended.md)
 - [Another site's disk was not recognised if its archive was unreadable](unreadable-stranger-not-recognised.md)
 - [An untied site of 0.3.0 never sent EarthRanger or TAK its older shots](untied-030-site-never-sent.md)
+- [An untied map that automatic fire has made mixes its rounds (open)](untied-map-mixes-rounds.md)
 - [Every update wiped the details that rangers had filled in](update-wipes-rangers-details.md)
 - [On a site with a worker, an upgrade ended after a few seconds' silence](upgrade-ends-early-with-worker.md)
 - [An upgrade sent a tool that was added under 0.3.0 every incident from before it was added](upgrade-floods-earthranger.md)
