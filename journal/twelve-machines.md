@@ -38,3 +38,65 @@ their loops, etcd and cores still waited for a processor for half as long as the
 
 The site stored 14 reports more than were due. That is the benchmark's own doing, and probably explains the 26 of an earlier run too: a few reports are still on the radio when the world ends, and are not counted as due.
 They are now counted apart, and no stored report was one that nobody had sent.
+
+## Twelve machines, after it
+
+Each column is one run on other machines. The first came when about half of the changes were in. Its nodes were ready 30 s before the load, and the others' about 40 s, where the run above had 15 s.
+So part of the gain in the first minute is from that, and part from hosts that stole less. Release 0.8.0 had 83 to 99.7% on seed 7404, on machines of which two to four lost a fifth or more.
+
+| | The limit | d218a377; seed 8201 | 48b9a844; seed 7404 | 48b9a844; seed 8702 |
+|---|---|---|---|---|
+| Reports a second; the most that a host stole before the loss | | 114,000; 7% | 113,000; 14% | 135,000; 19% |
+| Within 2 s, by half minute, % | 99.9 | 99.91, 99.91, 99.90, 99.91 | 99.79, 99.78, 99.81, 99.80 | 99.87, 99.89, 99.91, 99.90 |
+| Third report to feed, in the last half minute: typical; slowest 1% | 10; 260 ms | 157; 415 ms | 201; 540 ms | 245; 962 ms |
+| On time after the start, and after the loss: the last district | 0 s | 0 s | 0 s | 0 s |
+| Longest stall at the loss: half; 90%; the last | 0.3 s | 0.2; 0.3; 0.8 s | 0.2; 0.3; 0.6 s | 0.3; 0.5; 0.6 s |
+| From 20 s to the loss: computing; in the kernel; on disk; stolen; idle, % | | 44; 16; 1; 2; 37 | 44; 15; 1; 3; 36 | 50; 15; 1; 2; 31 |
+| CPU a report | 77 µs | 210 µs | 217 µs | 205 µs |
+| Of that: cores; backfill; nodes; districts; etcd | 47; 4; 9; 7; 10 | 89; 12; 75; 26; 7 | 92; 16; 72; 27; 8 | 94; 12; 66; 25; 7 |
+| Mean ms: an append; acknowledging; locating; committing; delivery | 2; 5; 1; 5; 1 | 14; 45; 11; 32; 44 | 16; 48; 13; 35; 45 | 16; 47; 17; 34; 46 |
+| The witness's node, once the load had begun | | n1 | n1 | n1 |
+
+The site is held, with a third of each machine idle. The longest stalls are those of the parts that were taken over. Why seed 8702 has twice the slowest 1% was not traced; it is in the time to publishing, and not in the delivery.
+
+## Twenty machines
+
+The first run came before the site of 130,000 had been held on a second seed, so that its profiles could still guide the work.
+
+| | The limit | fb1682a6; seed 8301 | 48b9a844; seed 7405 | R3HEAD |
+|---|---|---|---|---|
+| Reports a second; the most that a host stole before the loss | | 253,000; 19% | 209,000; 10% | R3RATE |
+| Within 2 s, by half minute, % | 99.9 | 65, 46, 45, 67 | 84.6, 99.8, 99.6, 98.3 | R3WITHIN |
+| Third report to feed, from 30 to 60 s: typical; slowest 1% | 10; 260 ms | 2,257 ms; never | 371; 1,022 ms | R3WAIT |
+| On time after the start: half; 90%; the last | 0 s | never | 8 s; 12 s; not by the loss | R3START |
+| Longest stall at the loss: half; 90%; the last | 0.3 s | 4.0; 4.7; 5.3 s | 0.5; 0.7; 3.8 s | R3STALL |
+| From 20 s to the loss: computing; in the kernel; on disk; stolen; idle, % | | 60; 18; 0; 5; 17 | 52; 16; 0; 2; 29 | R3USE |
+| CPU a report | 77 µs | work was left undone | 229 µs | R3CPU |
+| Of that: cores; backfill; nodes; districts; etcd | 47; 4; 9; 7; 10 | | 84; 21; 85; 30; 7 | R3PARTS |
+| Mean ms: an append; acknowledging; locating; committing; delivery | 2; 5; 1; 5; 1 | 318; 324; 54; 251; 321 | 53; 89; 20; 64; 97 | R3STAGES |
+| The witness's moves under load | | 5 | 4 | R3MOVES |
+
+**The log gave first, and not the processors.** In the first run, the machine that led etcd lost a fifth and then a third of its time, and fell behind until its node was not ready. It led etcd all the same, for 143 s. Nobody gathered
+records meanwhile, and every node refused reports within 8 s. [The lead now leaves such a machine](bugs/slow-machine-keeps-etcds-lead.md), and replicas get less other work.
+
+In the second run, nearly every sound was located, and release 0.8.0 had 3, 0, 0 and 0% on time on that seed. Its count of reports was again 26 over those that were due. All 26 were reports that the radio held past the end, and none was stored twice.
+R3TEXT
+
+## A power cut, a start from fixes, and a quiet reserve
+
+Each is one run.
+
+| Run | Commit; seed | Target | Measured |
+|---|---|---|---|
+| The province on six machines, all killed for 20 s at peak | 8eade0c6; 8601 | Ready in 10 s, and on time in 20 s | It was ready in 17 to 20 s. From 40 to 70 s after the start, 55% of sounds were on time. No report was lost. One host stole a third of its node's time. |
+| The province on six machines, from fixes for 95% | 8eade0c6; 7407 | 90% located from 60 s | It located 22, 95, 95 and 92% by half minute, where release 0.8.0 had 21, 87, 94 and 97%. Misses were 0.32%. The machines were full, at 321 µs a report. |
+| A quiet reserve on three nodes of one machine | 99430df1; 1 | 14 GB a node; 95% of first gunshots within 2 s | The nodes took 12 to 14 GB in silence, and 15 to 17 GB with sounds. Of 46 gunshots, 38 came within 2 s and one had no line. The site had not settled, and took about 3 cores a node. |
+
+## What stands in the way
+
+1. **The replicas' machines limit the reserve.** An append takes 53 ms there, against 16 ms at half the size. etcd's leader ran for 0.62 of a core and waited 0.68 for one, and a third of its machine was in the kernel. The other machines were a quarter idle.
+2. **A load that begins as a step is refused at first.** A node's window of reports opens by what it has stored, and opens slowly when commits are slow. That cost the reserve its first 12 s. The window also protects the beats, so it was left alone.
+3. **Every node pays for the whole log.** Nodes cost 54 µs a report at the province, 69 at 130,000 arrays and 85 at the reserve, against a floor of 9. [A node by the entry](a-node-by-the-entry.md) has what is left.
+4. **Lines are still objects,** at about 150 µs each against a floor of 10. [Tables would save](writing-lines-together.md) about 13 µs a report. [The locator](a-lighter-locator.md) is near its floor on a tape, and [districts](what-a-district-pays.md) cost over three times theirs.
+5. **After a power cut,** 10 s passed before etcd was started, which [is not profiled](one-loaded-process.md). Then gateways that resend in order put live sounds behind the backlog.
+6. **A quiet reserve's memory** is in its districts (6 GB a node), cores (5 GB) and backfills (3 GB).
