@@ -27,7 +27,7 @@ This is commit 3272ed1e. The province ran on one idle machine, with four cores f
 | On time after the start, by district: half; 90%; the last | 0 s | 0; 0; 0 s | 15 s; 49 s; not by the loss |
 | Longest stall at the loss: half; 90%; the last | 0.3 s | 0.6; 0.7; 0.7 s | 0.8; 1.0; 1.4 s |
 | On time after the loss: half; 90%; the last | under 1 s | 0; 0; 0 s | 2; 17; 30 s |
-| From 20 s to the loss: computing; in the kernel; on disk; stolen; idle, % | | 42; 5; 1; 0; 53 | 57; 22; 0; 5; 16 |
+| From 20 s to the loss: computing; in the kernel; on disk; stolen; idle, % | | 42; 5; 1; 0; 53 | 57; 22; 0; 4; 16 |
 | CPU a report | 77 µs | 193 µs | 270 µs |
 | Of that: cores; backfill; nodes; districts; etcd | 47; 4; 9; 7; 10 | 92; 11; 54; 26; 9 | 121; 20; 80; 38; 9 |
 | Mean ms: an append; acknowledging; locating; committing; delivery | 2; 5; 1; 5; 1 | 9; 32; 11; 19; 28 | 99; 130; 51; 108; 134 |
@@ -36,7 +36,7 @@ This is commit 3272ed1e. The province ran on one idle machine, with four cores f
 spent 28% of their time in the kernel and 5% idle. Parts fell behind and were moved, and the sounds of those handovers then waited over two minutes for the backfill. Later the machines had time to spare, but
 their loops, etcd and cores still waited for a processor for half as long as they ran, or longer. The last districts were those whose parts had been moved or taken over.
 
-The site stored 14 reports more than were due. That is the benchmark's own doing, and probably explains the 26 of an earlier run too: a few reports are still on the radio when the world ends, and are not counted as due.
+The site stored 14 reports more than were due. That is the benchmark's own doing: a few reports are still on the radio when the world ends, and are not counted as due.
 They are now counted apart, and no stored report was one that nobody had sent.
 
 ## Twelve machines, after it
@@ -63,24 +63,26 @@ The site is held, with a third of each machine idle. The longest stalls are thos
 
 The first run came before the site of 130,000 had been held on a second seed, so that its profiles could still guide the work.
 
-| | The limit | fb1682a6; seed 8301 | 48b9a844; seed 7405 | R3HEAD |
+| | The limit | fb1682a6; seed 8301 | 48b9a844; seed 7405 | 400b802f; seed 8302 |
 |---|---|---|---|---|
-| Reports a second; the most that a host stole before the loss | | 253,000; 19% | 209,000; 10% | R3RATE |
-| Within 2 s, by half minute, % | 99.9 | 65, 46, 45, 67 | 84.6, 99.8, 99.6, 98.3 | R3WITHIN |
-| Third report to feed, from 30 to 60 s: typical; slowest 1% | 10; 260 ms | 2,257 ms; never | 371; 1,022 ms | R3WAIT |
-| On time after the start: half; 90%; the last | 0 s | never | 8 s; 12 s; not by the loss | R3START |
-| Longest stall at the loss: half; 90%; the last | 0.3 s | 4.0; 4.7; 5.3 s | 0.5; 0.7; 3.8 s | R3STALL |
-| From 20 s to the loss: computing; in the kernel; on disk; stolen; idle, % | | 60; 18; 0; 5; 17 | 52; 16; 0; 2; 29 | R3USE |
-| CPU a report | 77 µs | work was left undone | 229 µs | R3CPU |
-| Of that: cores; backfill; nodes; districts; etcd | 47; 4; 9; 7; 10 | | 84; 21; 85; 30; 7 | R3PARTS |
-| Mean ms: an append; acknowledging; locating; committing; delivery | 2; 5; 1; 5; 1 | 318; 324; 54; 251; 321 | 53; 89; 20; 64; 97 | R3STAGES |
-| The witness's moves under load | | 5 | 4 | R3MOVES |
+| Reports a second; the most that a host stole before the loss | | 253,000; 19% | 209,000; 10% | 209,000; 22% |
+| Within 2 s, by half minute, % | 99.9 | 65, 46, 45, 67 | 84.6, 99.8, 99.6, 98.3 | 85.2, 99.6, 99.4, 99.8 |
+| Third report to feed, from 30 to 60 s: typical; slowest 1% | 10; 260 ms | 2,257 ms; never | 371; 1,022 ms | 356; 1,349 ms |
+| On time after the start: half; 90%; the last | 0 s | never | 8 s; 12 s; not by the loss | 8 s; 12 s; not by the loss |
+| Longest stall at the loss: half; 90%; the last | 0.3 s | 4.0; 4.7; 5.3 s | 0.5; 0.7; 3.8 s | 0.5; 0.7; 3.3 s |
+| From 20 s to the loss: computing; in the kernel; on disk; stolen; idle, % | | 60; 17; 0; 5; 17 | 52; 16; 0; 2; 29 | 56; 16; 0; 3; 25 |
+| CPU a report | 77 µs | work was left undone | 229 µs | 238 µs |
+| Of that: cores; backfill; nodes; districts; etcd | 47; 4; 9; 7; 10 | | 84; 21; 85; 30; 7 | 95; 19; 87; 29; 7 |
+| Mean ms: an append; acknowledging; locating; committing; delivery | 2; 5; 1; 5; 1 | 318; 324; 54; 251; 321 | 53; 89; 20; 64; 97 | 39; 74; 19; 52; 76 |
+| The witness's moves under load | | 5 | 4 | 4 |
 
 **The log gave first, and not the processors.** In the first run, the machine that led etcd lost a fifth and then a third of its time, and fell behind until its node was not ready. It led etcd all the same, for 143 s. Nobody gathered
 records meanwhile, and every node refused reports within 8 s. [The lead now leaves such a machine](bugs/slow-machine-keeps-etcds-lead.md), and replicas get less other work.
 
 In the second run, nearly every sound was located, and release 0.8.0 had 3, 0, 0 and 0% on time on that seed. Its count of reports was again 26 over those that were due. All 26 were reports that the radio held past the end, and none was stored twice.
-R3TEXT
+
+The third run had the second's machines. Both miss the promise in their first 12 s, in which the load begins as a step, and in both one takeover stalled its ground for over 3 s. That stall was not traced.
+Some minutes after the second run's traffic had ended, parts moved between nodes about twenty times in two minutes, which was not traced either.
 
 ## A power cut, a start from fixes, and a quiet reserve
 
@@ -94,9 +96,9 @@ Each is one run.
 
 ## What stands in the way
 
-1. **The replicas' machines limit the reserve.** An append takes 53 ms there, against 16 ms at half the size. etcd's leader ran for 0.62 of a core and waited 0.68 for one, and a third of its machine was in the kernel. The other machines were a quarter idle.
+1. **The replicas' machines limit the reserve.** An append takes 39 to 53 ms there, against 16 ms at half the size. In the second run, etcd's leader ran for 0.62 of a core and waited 0.68 for one, and a third of its machine was in the kernel. The other machines were a quarter idle.
 2. **A load that begins as a step is refused at first.** A node's window of reports opens by what it has stored, and opens slowly when commits are slow. That cost the reserve its first 12 s. The window also protects the beats, so it was left alone.
-3. **Every node pays for the whole log.** Nodes cost 54 µs a report at the province, 69 at 130,000 arrays and 85 at the reserve, against a floor of 9. [A node by the entry](a-node-by-the-entry.md) has what is left.
+3. **Every node pays for the whole log.** Nodes cost 54 µs a report at the province, 69 at 130,000 arrays and 86 at the reserve, against a floor of 9. [A node by the entry](a-node-by-the-entry.md) has what is left.
 4. **Lines are still objects,** at about 150 µs each against a floor of 10. [Tables would save](writing-lines-together.md) about 13 µs a report. [The locator](a-lighter-locator.md) is near its floor on a tape, and [districts](what-a-district-pays.md) cost over three times theirs.
 5. **After a power cut,** 10 s passed before etcd was started, which [is not profiled](one-loaded-process.md). Then gateways that resend in order put live sounds behind the backlog.
 6. **A quiet reserve's memory** is in its districts (6 GB a node), cores (5 GB) and backfills (3 GB).

@@ -5,6 +5,8 @@
 A province of 65,000 arrays must be held by six nodes of four cores, through the loss of one. It needs 32 cores that do nothing else.
 Before anything is made faster: which stage has the time, are its cores busy or waiting, and which ground is last?
 
+[Twelve machines, and then twenty](twelve-machines.md) has the tables of release 0.9.0.
+
 ## Method
 
 Each run is this command on one virtual machine with 32 AMD EPYC cores. The nodes start from the true calibration, and the leader's processes are

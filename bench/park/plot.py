@@ -8,7 +8,13 @@ from pathlib import Path
 from matplotlib.figure import Figure
 
 ON_TIME = 0.99
-COLOURS = {"0.3.0": "tab:grey", "cells": "tab:orange", "0.6.0": "tab:blue", "0.8.0": "tab:green"}
+COLOURS = {
+    "0.3.0": "tab:grey",
+    "cells": "tab:orange",
+    "0.6.0": "tab:blue",
+    "0.8.0": "tab:green",
+    "0.9.0": "tab:red",
+}
 
 
 def main():

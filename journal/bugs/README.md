@@ -76,6 +76,7 @@ has the limits of the design, of which some are here too because they have such 
 | For some seconds after a stop of over five minutes, `status` may say that the machines have too little idle time. | None. It was seen once, and the age that it gives is true. |
 | An untied map that automatic fire has made [mixes its rounds](untied-map-mixes-rounds.md) in about one event in twelve. Those are near the gun. | `site/test_untied_bursts.py::test_each_located_event_is_of_one_round` |
 | With no elevations, on a still night with a loud sound each minute, 4 of 64 real shots said that they may be thunder. A busy part with no thunder also once took a corner's reports for a peal, and marked 11 lines so. | None. The first takes the real clips (`bench.audio.alerts --flat`), and the second was seen on one recording. Neither is traced. |
+| If a busy part changes hands within 40 s of an unnoticed step of some clocks, [copies of sounds can stand for good](takeover-forgets-waiting-copies.md). They were published with `may_repeat`. | `site/test_stragglers.py::test_a_takeover_of_a_busy_part_leaves_no_more_copies_standing` |
 
 ### Lost data
 
@@ -180,16 +181,20 @@ has the limits of the design, of which some are here too because they have such 
 | A sender that shuts down its own side of the connection after a request, as `ncat` does, gets no answer, and its reports may not be stored. | `web/test_half_closed_requests.py::test_a_sender_that_has_shut_down_its_own_side_is_answered` |
 | A takeover is silent for 1.5 s if its standby was cold, and for up to 2.5 s if there was none. [The standbys' entry](../standbys-when-needed.md) has the cause. | None. It is a timing, which `bench.large_takeover` shows. |
 | After a power cut at peak, a province's nodes are ready in 17 to 20 s, and half of its sounds are [still late](../twelve-machines.md#a-power-cut-a-start-from-fixes-and-a-quiet-reserve) 40 to 70 s after their start. Gateways that resend in order put live sounds behind the backlog. | None. It takes six machines. |
+| A fork server that [hangs without stopping or ending](hung-fork-server-is-not-replaced.md) is not replaced, so its node can start no process until the server is killed or the node restarted. Release 0.8.0 had no such server. | `cluster/test_forking.py::test_a_server_that_hangs_is_replaced` |
+| After a backlog that is over 15 minutes old, a large site's holder [seeks each half second of it in the whole feed](a-backlog-silenced-its-holder.md). In a model of 260,000 arrays that took steps of up to 3.6 s, and a minute in all for one sound. A correction now takes that path too, where it took one step of 5 s. | `store/test_own_lines.py::test_a_backlog_s_events_are_found_by_one_pass_over_the_site_s_feed` |
+| A correction of an old event reads up to three stored epochs in one step, which took up to 1.3 s at 260,000 arrays. | `site/test_reading_the_past.py::test_a_correction_reads_at_most_one_past_epoch_in_a_step` |
+| A large quiet site's first cut into districts waits 25 to 35 s more if its node begins to rest between the planner's two looks. | None. It was seen in `bench.quiet_reserve`. |
 
 ### Size and cost
 
 | What happens | Expected failure |
 |---|---|
-| With 260,000 arrays at peak, a slow machine falls behind for good and keeps its feed clients. Refused reports are then taken back at only 5,000 a second, and exports of reports time out. [The runs](../where-the-time-goes.md#twelve-and-twenty-machines) have the causes. | None. It takes twenty machines. |
+| With 260,000 arrays on twenty machines, a peak that begins as a step is late for 12 s, and a takeover can stall its ground for 3 to 4 s. Parts also moved needlessly once the traffic had ended. [The runs](../twelve-machines.md#twenty-machines) have what is known. | None. It takes twenty machines. |
 | With 130,000 arrays or more, a part that is taken over is silent for about 4 s. | None. It takes twelve machines. |
 | A province's first cut took 305 s on machines of which half were very slow, and nothing was located by 420 s. | None. It takes six machines. |
 | A slow HTTPS client that catches up on the feed costs its node 0.35 to 0.43 MB, where release 0.7.0 took 0.28. So 5,000 would take the node past 2 GB. The cause is not traced. | None |
-| A mapped province of 65,000 arrays is held, but [misses some targets](../../docs/sizing.md#the-province). A site of 130,000 is [not quite held](../../docs/sizing.md#past-the-province). | None |
+| Mapped sites of 65,000 and 130,000 arrays are held, but [miss some targets](../../docs/sizing.md#the-province). A site of 260,000 is [not quite held](../../docs/sizing.md#past-the-province). | None |
 | A gateway that sends its oldest reports first is late until its backlog has drained, which is slow on full machines. `soundfix.forwarder` sends fresh ones first. | None |
 | At 260,000 arrays a node's own process takes 0.5 to 0.8 of a core. A summary of that whole site takes 7 to 14 s. | None |
 | A node's front process relieves it only of HTTP. Uplinks by MQTT or webhook are still read on its event loop, and do not leave a node that lags. | None |
@@ -203,9 +208,9 @@ has the limits of the design, of which some are here too because they have such 
 | A quiet day of 300 arrays takes 24 s to replay, and one of 60 arrays 33 s if each sends 500 false reports. | None |
 | The archive writes 2.8 times what it keeps. Until an upgraded one is converted, a search that finds little is ten times as slow. | None |
 | On starved nodes of a quiet reserve, all 51 districts once moved to one node, which then took 16 GB. They had not moved back after five minutes. | None. It was seen once, at 260,000 arrays, and is not traced. |
-| A quiet reserve on three nodes takes [15 to 17 GB on each](../../docs/sizing.md#an-idle-site) while it settles, and 8 of 46 first gunshots were later than 2 s or had no line. None of its 54 lone reports of a saw's stroke was located, which is not traced. | None. It takes 50 GB. |
-| Some processes pass 2 GB on the largest sites. The first node reached 4.5 GB while 19 others copied its archive, the calibrator that first cuts a stored map of 260,000 arrays 2.6 GB, and backfills 2.2 GB after an overload. | None. It takes twenty machines. |
-| A node that is slowed to a tenth logs uvloop's "Fatal error on SSL protocol" many times. | None. It is not traced, and no harm was seen. |
+| A quiet reserve on three nodes takes [15 to 17 GB on each](../../docs/sizing.md#an-idle-site) while it settles, and 8 of 46 first gunshots were later than 2 s or had no line. None of its 54 single strokes of a saw was located, as in release 0.8.0. | None. It takes 50 GB. |
+| Some processes pass 2 GB on the largest sites. The first node reached 4.5 GB while 19 others copied its archive, the calibrator that first cuts a stored map of 260,000 arrays 2.6 GB, and backfills 2.2 GB after an overload. Later runs of that site still had a process of 2.3 GB. | None. It takes twenty machines. |
+| A node that is overloaded can log uvloop's "Fatal error on SSL protocol" many times. | None. It is not traced, and no harm was seen. |
 
 ### Exposure
 
@@ -220,6 +225,7 @@ has the limits of the design, of which some are here too because they have such 
 
 Most of these are fixed. Each has the cause, and how it was found.
 
+- [Working off a backlog silenced a large site's holders for seconds](a-backlog-silenced-its-holder.md)
 - [On five replicas, a disk from a moment with three voters could be elected by one other](a-disk-that-counts-three-voters.md)
 - [A restore that never went into service rolled the site back later](abandoned-restore-rolls-site-back.md)
 - [After a kind was added to a table, new ties sent that kind's history](added-kind-sends-history.md)
@@ -440,6 +446,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [With no fixes, 13 test sounds a km² calibrate under 90% of the arrays (explained, and open)](horn-walk-falls-short.md)
 - [Over HTTPS, a slow client's download was cut short](https-cuts-slow-answers.md)
 - [A leader whose core alone hung held the feed for 2.4 s](hung-core-stalls-feed.md)
+- [A fork server that hangs is not replaced (open)](hung-fork-server-is-not-replaced.md)
 - [The page kept a sound that had left its incident](incident-cursor-falls.md)
 - [An incident stayed a chainsaw when its only chainsaw was retracted](incident-keeps-kind-of-retracted-sound.md)
 - [An incident vanished with its marks when its event changed kind](incident-vanishes-on-change-of-kind.md)
@@ -940,6 +947,7 @@ Most of these are fixed. Each has the cause, and how it was found.
 - [No setting let an alert reach OpenTAKServer over TLS](tak-certificate-name.md)
 - [A take-back ended the verdict of a ranger with the same label](take-back-ends-a-namesakes-verdict.md)
 - ["Take back False" could end a Confirmed](take-back-ends-another-verdict.md)
+- [A takeover of a busy part leaves copies of sounds standing (partly fixed)](takeover-forgets-waiting-copies.md)
 - [While copies flowed, each takeover swept every spared report again](takeover-owes-every-spared-report.md)
 - [A tap opened another row than the one that was read](tap-opens-another-row.md)
 - [A test sound that was never made showed as heard by 60 arrays](test-sound-that-was-never-made-shows-green.md)
