@@ -84,6 +84,23 @@ In the second run, nearly every sound was located, and release 0.8.0 had 3, 0, 0
 The third run had the second's machines. Both miss the promise in their first 12 s, in which the load begins as a step, and in both one takeover stalled its ground for over 3 s. That stall was not traced.
 Some minutes after the second run's traffic had ended, parts moved between nodes about twenty times in two minutes, which was not traced either.
 
+## In turn with release 0.8.0, on steady cores
+
+[Sizing](../docs/sizing.md#on-one-machine) has each run of the province. A later commit undid the backfill's joint searches for copies, since a takeover forgot them, and that cost was not timed.
+
+| The median run | The limit | 0.8.0 | 426b9bcc |
+|---|---|---|---|
+| Typical wait; slowest 1% | 10; 260 ms | 147; 515 ms | 142; 495 ms |
+| Longest stall at the loss: half; 90%; the last | 0.3 s | 0.6; 0.7; 0.8 s | 0.6; 0.7; 0.7 s |
+| CPU a report | 77 µs | 206 µs | 176 µs, which is 2.3 times the floor |
+| Of that: cores; backfill; nodes; districts; etcd | 47; 4; 9; 7; 10 | 96; 12; 60; 27; 10 | 80; 8; 54; 23; 10 |
+| Mean ms: an append; acknowledging; locating; committing; delivery | 2; 5; 1; 5; 1 | 9; 32; 11; 20; 40 | 9; 32; 10; 20; 28 |
+
+The wait hardly moved, since on steady cores it is the locator's wait for evidence and the spacing of entries, and not work.
+
+Small sites ran in turn too, three times each, at commit 1c6a0e66. Fernmoor's typical wait was 23 to 25 ms in both, on three seeds of uneven traffic through gateways. The medians of its slowest 1% were 341, 272 and 346 ms, and
+are now 366, 299 and 390 ms. That is a tenth more, and only the third is outside the old release's range. It is not traced. A grove had 7 and 15 ms in both, and neither site took more CPU time.
+
 ## A power cut, a start from fixes, and a quiet reserve
 
 Each is one run.

@@ -293,7 +293,20 @@ so the wait itself has not been shown to help on separate machines.
 
 ### Steady cores, a third time
 
-Commit 6edea245 ran in turn with 0.7.0, three times each, on the same seed as 32cd0d45. [Sizing](../docs/sizing.md#on-one-machine) has every run.
+Commit 6edea245 ran in turn with 0.7.0, three times each, on the same seed as 32cd0d45. These are all of the runs.
+
+| | Target | 0.7.0 | 0.8.0 |
+|---|---|---|---|
+| Reports lost or stored twice | 0 | 0 | 0 |
+| Within 2 s of the third report, in the worst half minute | 99% | 39, 6, 36% | 99.84% in each |
+| Sounds located by the end | 99% | 76, 66, 78% | 99.85, 99.84, 99.85% |
+| Median wait | | 2.3, 5.4, 2.4 s | 0.15, 0.15, 0.16 s |
+| Slowest 1% | 0.4 s | not located | **0.56, 0.55, 0.59 s** |
+| Longest stall of any district | 1 s | 31.3, 6.2, 9.4 s | 0.7, 0.8, 0.7 s |
+| Misses; ghosts; twins, at worst | 5%; 0.5%; 1% | 0.19%; 0.16%; 0.25% | 0.28%; 0.30%; 0.35% |
+| CPU a report | 0.55 of 0.7.0's | 339, 317, 337 µs | **209, 204, 211 µs** |
+
+The ratio of CPU time is 0.62. Release 0.7.0 filled its cores and left work undone, so its true cost is higher than that shown. The host took 3 to 17% of its second run.
 
 | The median run | The limit | 0.7.0 | 32cd0d45, on another day | 6edea245 |
 |---|---|---|---|---|

@@ -126,6 +126,7 @@ has the limits of the design, of which some are here too because they have such 
 | On a map from ties, two bursts of reports that fit no one source, soon after a power cut, can take their unmoved hearers out of use until later shots bring them back. | `calibrate/estimator/test_slow_recoveries.py::test_two_bursts_that_fit_no_source_cost_no_array_its_place` |
 | At a busy site, a loud shot from 1 to 2 km beyond the arrays is not located. | `site/test_far_shots_at_a_busy_site.py::test_shots_from_over_a_kilometre_out_are_located` |
 | After a step of the clocks, a shot with too few datable reports [is only announced](undatable-shots-are-only-announced.md), and never gets a position. | `site/test_any_order_hard_worlds.py::test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their_bounds` |
+| An untied site that hears only automatic fire locates about a tenth of its shots. On eight worlds the speed work took that from 159 to 143 of 1,463, while those with no line fell from 9 to none. `bench.gate hard/burst-untied` refuses it against commit 3272ed1e. | None. It is not traced, and that world's counts change with the last digits of its fits. |
 
 ### Sounds that are late or vague
 
@@ -211,6 +212,7 @@ has the limits of the design, of which some are here too because they have such 
 | A quiet reserve on three nodes takes [15 to 17 GB on each](../../docs/sizing.md#an-idle-site) while it settles, and 8 of 46 first gunshots were later than 2 s or had no line. None of its 54 single strokes of a saw was located, as in release 0.8.0. | None. It takes 50 GB. |
 | Some processes pass 2 GB on the largest sites. The first node reached 4.5 GB while 19 others copied its archive, the calibrator that first cuts a stored map of 260,000 arrays 2.6 GB, and backfills 2.2 GB after an overload. Later runs of that site still had a process of 2.3 GB. | None. It takes twenty machines. |
 | A node that is overloaded can log uvloop's "Fatal error on SSL protocol" many times. | None. It is not traced, and no harm was seen. |
+| `bench.park local` can fail on a small site after it has scored the run, so that it prints no cost. | None. Probably it stops a player before that has sent its last late reports. |
 
 ### Exposure
 
