@@ -45,7 +45,9 @@ The changes of one row were compiled together, and the last three rows were time
 | New: memory; CPU | 114 MB; 0.27 s | 29 MB; 0.02 s |
 | After four hours | 217 MB | 66 MB |
 
-A busy part's ring of tracks now holds only the live ones, which is 18 MB at 22 reports a sound, where it grew to 71 MB.
+**The last four rows of changes were taken out again.** They are commit 37e2a0fd, which also cut a busy part's ring of tracks from 71 to 18 MB. With them, the test of a stretched district in
+`tests/calibrate/test_checker.py` failed when the kernels were compiled afresh, and passed with a cache that had been built up change by change. In the failing run, too many of that district's wrong arrays were in use
+after its first half minute. Why the two builds differ was not traced, nor whether the repair is merely sensitive to the last digits. So the shipped locator takes 0.88 of its former time, and a standby's 0.91.
 
 A large quiet site pays a little for its smaller ring. A report teaches its array's habits only when that array makes its next. The ring now holds at least two reports for each array, where it held up to 64, so
 an array that is far quieter than the others loses some of those lessons. Sites of up to 512 arrays have the same ring as before.

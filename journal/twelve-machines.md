@@ -86,7 +86,8 @@ Some minutes after the second run's traffic had ended, parts moved between nodes
 
 ## In turn with release 0.8.0, on steady cores
 
-[Sizing](../docs/sizing.md#on-one-machine) has each run of the province. A later commit undid the backfill's joint searches for copies, since a takeover forgot them, and that cost was not timed.
+[Sizing](../docs/sizing.md#on-one-machine) has each run of the province. Two changes were undone after these runs, and after those of commits 48b9a844 and 400b802f on twelve and twenty machines. One was the backfill's joint searches for copies, which a takeover forgot. The other was
+[the locator's vector fits](a-lighter-locator.md), which saved about 2 µs a report on a tape. The code without them was not timed.
 
 | The median run | The limit | 0.8.0 | 426b9bcc |
 |---|---|---|---|

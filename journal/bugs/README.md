@@ -77,6 +77,7 @@ has the limits of the design, of which some are here too because they have such 
 | An untied map that automatic fire has made [mixes its rounds](untied-map-mixes-rounds.md) in about one event in twelve. Those are near the gun. | `site/test_untied_bursts.py::test_each_located_event_is_of_one_round` |
 | With no elevations, on a still night with a loud sound each minute, 4 of 64 real shots said that they may be thunder. A busy part with no thunder also once took a corner's reports for a peal, and marked 11 lines so. | None. The first takes the real clips (`bench.audio.alerts --flat`), and the second was seen on one recording. Neither is traced. |
 | If a busy part changes hands within 40 s of an unnoticed step of some clocks, [copies of sounds can stand for good](takeover-forgets-waiting-copies.md). They were published with `may_repeat`. | `site/test_stragglers.py::test_a_takeover_of_a_busy_part_leaves_no_more_copies_standing` |
+| The repair of a district that is stretched by 30% is fragile. With [slightly different fits](../a-lighter-locator.md#what-each-change-gained), a quarter or more of its arrays were in use while wrong after its first half minute. | None. The present fits pass that test, and commit 37e2a0fd, compiled afresh, does not. |
 
 ### Lost data
 
@@ -126,7 +127,7 @@ has the limits of the design, of which some are here too because they have such 
 | On a map from ties, two bursts of reports that fit no one source, soon after a power cut, can take their unmoved hearers out of use until later shots bring them back. | `calibrate/estimator/test_slow_recoveries.py::test_two_bursts_that_fit_no_source_cost_no_array_its_place` |
 | At a busy site, a loud shot from 1 to 2 km beyond the arrays is not located. | `site/test_far_shots_at_a_busy_site.py::test_shots_from_over_a_kilometre_out_are_located` |
 | After a step of the clocks, a shot with too few datable reports [is only announced](undatable-shots-are-only-announced.md), and never gets a position. | `site/test_any_order_hard_worlds.py::test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their_bounds` |
-| An untied site that hears only automatic fire locates about a tenth of its shots. On eight worlds the speed work took that from 159 to 143 of 1,463, while those with no line fell from 9 to none. `bench.gate hard/burst-untied` refuses it against commit 3272ed1e. | None. It is not traced, and that world's counts change with the last digits of its fits. |
+| An untied site that hears only automatic fire locates about a tenth of its shots. On eight worlds commit c705ea00 took that from 159 to 143 of 1,463, while those with no line fell from 9 to none. `bench.gate hard/burst-untied` refuses it against commit 3272ed1e. | None. It is not traced, and that world's counts change with the last digits of its fits. |
 
 ### Sounds that are late or vague
 

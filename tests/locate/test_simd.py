@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from soundfix.compiler.simd import WIDTH, any_of, from_index, keep, put, repeated, take, total, where, width
+from soundfix.compiler.simd import WIDTH, from_index, keep, repeated, where
 from soundfix.model.jit import compiled, inlined
 
 ROW = np.dtype([("x", "f8"), ("y", "f4"), ("pair", "f4", 2), ("kind", "i4"), ("on", "?")], align=True)
@@ -14,14 +14,12 @@ BY_KIND = np.array([3.0, -5.0, 7.0])
 
 @inlined
 def formula(a, b, by_kind):
-    summed = 0.0
+    total = 0.0
     for each in (a, b):
-        summed = (
-            summed + math.sqrt(abs(each["x"])) * by_kind[each["kind"]] - each["x"] ** 3 / (1 + each["on"])
-        )
-    summed *= math.copysign(max(a["x"], 0.1), -b["y"]) + min(int(a["on"]) + int(4 * b["x"]), 1)
+        total = total + math.sqrt(abs(each["x"])) * by_kind[each["kind"]] - each["x"] ** 3 / (1 + each["on"])
+    total *= math.copysign(max(a["x"], 0.1), -b["y"]) + min(int(a["on"]) + int(4 * b["x"]), 1)
     is_odd = math.isnan(a["pair"][1]) | (a["kind"] != b["kind"]) & (a["y"] <= 0.5)
-    return float(where(is_odd, summed, a["pair"][0]))
+    return float(where(is_odd, total, a["pair"][0]))
 
 
 @compiled
@@ -50,26 +48,3 @@ def test_vectors_agree_with_plain_python(rows):
 def test_no_more_is_kept_than_there_is_room_for(rows):
     with pytest.raises(IndexError):
         at_once(rows, BY_KIND, np.zeros(20))
-
-
-@compiled
-def exponentials(values, power, results):
-    summed = 0.0
-    for first in range(0, len(values), width()):
-        each = take(values, first)
-        put(results, first, math.exp(each))
-        if any_of(each > 500):
-            summed += total(where(each > 500, each**power, 0.0))
-    return summed
-
-
-def test_a_loop_that_steps_by_the_width_gives_the_same_compiled_and_plain():
-    values = np.append(np.linspace(-699, 699, 100 * WIDTH - 2), [0.0, np.nan])
-    results, plain = np.zeros((2, len(values)))
-    assert exponentials(values, 3, results) == pytest.approx(exponentials.py_func(values, 3, plain))
-    assert results == pytest.approx(plain, rel=1e-12, abs=0, nan_ok=True)
-
-
-def test_no_more_is_taken_than_there_is():
-    with pytest.raises(IndexError):
-        exponentials(np.zeros(WIDTH + 1), 1, np.zeros(2 * WIDTH))

@@ -4,9 +4,8 @@ A table at a vector of indices gives a stand-in for WIDTH records. Its fields ar
 arithmetic, comparisons, `min`, `max`, `abs` and a few functions of `math` work as on numbers. So a kernel
 that is written for one record, with `where` in place of its branches, serves for several too.
 
-Vectors exist only in compiled code. Plain Python takes a number for a vector of one, so a loop that steps
-by `width` runs there too. An index in a vector cannot raise an error: if it is out of bounds, it reads the
-last row of its table, which must not be empty.
+Vectors exist only in compiled code. An index in one cannot raise an error: if it is out of bounds, it reads
+the last row of its table, which must not be empty.
 """
 
 import math
@@ -25,17 +24,6 @@ WIDTH = 8
 _INTEGERS = ir.VectorType(cgutils.intp_t, WIDTH)
 _FLOATS, _FLAGS = ir.VectorType(ir.DoubleType(), WIDTH), ir.VectorType(ir.IntType(1), WIDTH)
 _LIBERTIES = ("contract", "arcp")  # as in `compiled_whole`
-_MOST_EXPONENT = 700.0
-
-
-def width() -> int:
-    """Return WIDTH in compiled code, and one in plain Python."""
-    return 1
-
-
-def any_of(flags: Any) -> bool:
-    """Return whether any of a vector of flags is set."""
-    return bool(flags)
 
 
 def repeated(record: Any) -> Any:
@@ -45,17 +33,12 @@ def repeated(record: Any) -> Any:
 
 def from_index(first: int) -> Any:
     """Return the vector of WIDTH indices that rise from this one."""
-    return first
-
-
-def take(array: Any, first: int) -> Any:
-    """Read a vector of doubles from an array, from this place on."""
-    return array[first]
+    raise NotImplementedError
 
 
 def put(array: Any, first: int, values: Any) -> None:
     """Write a vector into an array, from this place on."""
-    array[first] = values
+    raise NotImplementedError
 
 
 def keep(kept: Any, count: int, values: Any, wanted: Any) -> int:
@@ -65,7 +48,7 @@ def keep(kept: Any, count: int, values: Any, wanted: Any) -> int:
 
 def total(values: Any) -> Any:
     """Return the sum of a vector of numbers."""
-    return values
+    raise NotImplementedError
 
 
 def where(condition: Any, chosen: Any, other: Any) -> Any:
@@ -176,24 +159,6 @@ def _of_floats(name: str) -> Callable[..., Any]:
     return lambda builder, *values: _intrinsic(builder, f"llvm.{name}.v{WIDTH}f64", _FLOATS, *values)
 
 
-def _exponential(builder: Any, x: Any) -> Any:
-    """The library has none for vectors. This is a power of two times a series, and is good to 13 digits."""
-
-    def each(value: float) -> Any:
-        return _FLOATS([value] * WIDTH)
-
-    x = _choice("<")(builder, _choice(">")(builder, x, each(-_MOST_EXPONENT)), each(_MOST_EXPONENT))
-    # In a sum so large the last bits are a whole number, which is the exponent of that power as it is stored.
-    shifted = builder.fadd(builder.fmul(x, each(1 / math.log(2))), each(2.0**52 + 1023))
-    whole = builder.fsub(shifted, each(2.0**52 + 1023))
-    rest, series = builder.fsub(x, builder.fmul(whole, each(math.log(2)))), each(0.0)
-    for power in range(11, -1, -1):
-        series = builder.fmul(series, rest, flags=_LIBERTIES)
-        series = builder.fadd(series, each(1 / math.factorial(power)), flags=_LIBERTIES)
-    bits = builder.shl(builder.bitcast(shifted, _INTEGERS), _INTEGERS([52] * WIDTH))
-    return builder.fmul(series, builder.bitcast(bits, _FLOATS))
-
-
 for _name in ("add", "sub", "mul"):
     for _prefix in ("", "i"):
         _define(getattr(operator, _prefix + _name), 2, types.intp, _arithmetic(_name))
@@ -211,7 +176,6 @@ _define(max, 2, types.intp, _choice(">"))
 _define(operator.neg, 1, types.float64, ir.IRBuilder.fneg)
 _define(abs, 1, types.float64, _of_floats("fabs"))
 _define(math.sqrt, 1, types.float64, _of_floats("sqrt"))
-_define(math.exp, 1, types.float64, _exponential)
 _define(math.copysign, 2, types.float64, _of_floats("copysign"))
 _define(math.isnan, 1, types.float64, lambda builder, a: builder.fcmp_unordered("uno", a, a), types.boolean)
 _define(float, 1, types.float64, lambda _, a: a)
@@ -227,18 +191,19 @@ _define(
 
 @type_callable(operator.pow)  # type: ignore[untyped-decorator]
 def _type_power(_: Any) -> Any:
-    return lambda base, power: (
-        base if base == _Vector(types.float64) and isinstance(power, types.Integer) else None
-    )
+    def result(base, power):  # type: ignore[no-untyped-def]
+        is_whole = isinstance(power, types.IntegerLiteral) and power.literal_value > 0
+        return base if is_whole and base == _Vector(types.float64) else None
+
+    return result
 
 
-@lower_builtin(operator.pow, _Vector, types.Integer)  # type: ignore[untyped-decorator]
-def _lower_power(_context: Any, builder: Any, _form: Any, values: Any) -> Any:
-    """The power must be small and positive."""
-    product = cgutils.alloca_once_value(builder, values[0])
-    with cgutils.for_range(builder, builder.sub(values[1], values[1].type(1))):
-        builder.store(builder.fmul(builder.load(product), values[0], flags=_LIBERTIES), product)
-    return builder.load(product)
+@lower_builtin(operator.pow, _Vector, types.IntegerLiteral)  # type: ignore[untyped-decorator]
+def _lower_power(_context: Any, builder: Any, form: Any, values: Any) -> Any:
+    product = values[0]
+    for _ in range(1, form.args[1].literal_value):
+        product = builder.fmul(product, values[0], flags=_LIBERTIES)
+    return product
 
 
 @type_callable(where)  # type: ignore[untyped-decorator]
@@ -348,27 +313,6 @@ def _lower_from_index(context: Any, builder: Any, form: Any, values: Any) -> Any
     )
 
 
-@type_callable(width)  # type: ignore[untyped-decorator]
-def _type_width(_: Any) -> Any:
-    return lambda: types.intp
-
-
-@lower_builtin(width)  # type: ignore[untyped-decorator]
-def _lower_width(*_: Any) -> Any:
-    return cgutils.intp_t(WIDTH)
-
-
-@type_callable(any_of)  # type: ignore[untyped-decorator]
-def _type_any_of(_: Any) -> Any:
-    return lambda flags: types.boolean
-
-
-@lower_builtin(any_of, types.Any)  # type: ignore[untyped-decorator]
-def _lower_any_of(_context: Any, builder: Any, _form: Any, values: Any) -> Any:
-    bits = builder.bitcast(values[0], ir.IntType(WIDTH)) if values[0].type == _FLAGS else values[0]
-    return builder.icmp_unsigned("!=", bits, bits.type(0))
-
-
 @type_callable(total)  # type: ignore[untyped-decorator]
 def _type_total(_: Any) -> Any:
     return lambda values: values.of
@@ -376,11 +320,10 @@ def _type_total(_: Any) -> Any:
 
 @lower_builtin(total, _Vector)  # type: ignore[untyped-decorator]
 def _lower_total(_context: Any, builder: Any, _form: Any, values: Any) -> Any:
-    sums, add = values[0], builder.fadd if values[0].type == _FLOATS else builder.add
-    while half := sums.type.count // 2:
-        halves = (ir.VectorType(cgutils.int32_t, half)(list(range(k, k + half))) for k in (0, half))
-        sums = add(*(builder.shuffle_vector(sums, sums, lanes) for lanes in halves))
-    return builder.extract_element(sums, cgutils.int32_t(0))
+    terms = [builder.extract_element(values[0], cgutils.int32_t(lane)) for lane in range(WIDTH)]
+    while len(terms) > 1:
+        terms = list(map(builder.fadd if values[0].type == _FLOATS else builder.add, terms[::2], terms[1::2]))
+    return terms[0]
 
 
 def _with_room(context: Any, builder: Any, kind: Any, array: Any, first: Any) -> Any:
@@ -389,17 +332,6 @@ def _with_room(context: Any, builder: Any, kind: Any, array: Any, first: Any) ->
     for end in (first, builder.add(first, first.type(WIDTH - 1))):
         cgutils.do_boundscheck(context, builder, end, array.nitems)
     return array.data
-
-
-@type_callable(take)  # type: ignore[untyped-decorator]
-def _type_take(_: Any) -> Any:
-    return lambda array, first: _Vector(array.dtype) if array.dtype == types.float64 else None
-
-
-@lower_builtin(take, types.Array, types.Integer)  # type: ignore[untyped-decorator]
-def _lower_take(context: Any, builder: Any, form: Any, arguments: Any) -> Any:
-    address = builder.gep(_with_room(context, builder, form.args[0], *arguments), arguments[1:])
-    return builder.load(builder.bitcast(address, _FLOATS.as_pointer()), align=1)
 
 
 @type_callable(put)  # type: ignore[untyped-decorator]

@@ -13,7 +13,7 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import LISTENER, TRACK, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.state.timelines import expected_between, heard_between, serial_at, time_at
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, PLACEMENT
 from soundfix.model.report import REPORT
 
@@ -30,8 +30,10 @@ _DUE_S = 0.6  # A report is compared with the tracks that are due this much late
 
 
 @kernel
-def fetch_coming(scene: Scene, memory: Memory, reports: Table, clock_rows: Ints, index: int) -> None:
-    """Follow one more link for the second and the third report after the one at `index`."""
+def fetch_coming(
+    scene: Scene, memory: Memory, reports: Table, clock_rows: Ints, times_s: Floats, index: int
+) -> None:
+    """Follow one more link for each of the three reports after the one at `index`."""
     last = memory.scratch["last_heard"]
     fetch(at(memory.heard, last + 3), WHOLE_LINES + 1)
     fetch(at(memory.reports, last + 3), _REPORT_LINES)
@@ -45,14 +47,13 @@ def fetch_coming(scene: Scene, memory: Memory, reports: Table, clock_rows: Ints,
         fetch(scene.placements[scene.clocks[clock_rows[index + 2]]["placement"]], _PLACEMENT_LINES)
         fetch_heard(memory, listener, REPEAT_WINDOW_S)
         fetch_expected(memory, listener, 2 * ECHO_WINDOW_S)
+    if index + 1 < len(reports) and clock_rows[index + 1] != NO_ROW:
+        _fetch_past(memory, memory.listeners[reports[index + 1]["array"]], times_s[index + 1])
 
 
 @kernel
-def fetch_past(memory: Memory, listener: Record, time_s: float) -> None:
-    """Fetch the tracks and the reports that an array's next report will be weighed against.
-
-    It is called apart from `fetch_coming`, since a processor that is asked for too much at once drops some.
-    """
+def _fetch_past(memory: Memory, listener: Record, time_s: float) -> None:
+    """Fetch the tracks and the reports that an array's next report will be weighed against."""
     for place in expected_between(memory, listener, time_s - ECHO_WINDOW_S, time_s + _DUE_S):
         fetch(at(memory.tracks, serial_at(memory, place)), _ARRIVAL_LINES)
     from_s = min(time_s - REPEAT_WINDOW_S, listener["settled_s"])

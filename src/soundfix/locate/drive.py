@@ -32,15 +32,15 @@ def drive(
 ) -> list[Proposal]:
     """Take the reports, let time run to `now_s`, and return what was proposed.
 
-    `widen` gives the same memory with the room that it needs. A batch has enough from the start.
+    `widen` gives the same memory with more room for reports. A batch has enough from the start.
     """
     scratch, proposals, taken = memory.scratch, list[Proposal](), 0
     arguments = as_argument(scene), as_argument(memory)
     while taken <= len(reports):
         taken = advance(*arguments, reports, clock_rows, times_s, taken, now_s)
         proposals += _take_proposals(memory)
-        if taken <= len(reports) and widen and (scratch["needs_reports"] or scratch["needs_tracks"]):
-            memory = widen(memory)
+        if taken <= len(reports) and widen and scratch["wants_room"]:
+            memory, scratch["wants_room"] = widen(memory), False
             arguments = as_argument(scene), as_argument(memory)
         while taken <= len(reports) and scratch["sweep_s"] <= scratch["now_s"]:
             sweep(*arguments, workspace.work, workspace.drafts)

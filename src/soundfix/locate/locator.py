@@ -15,7 +15,7 @@ from soundfix.locate.drive import drive
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.locate.state.memory import HORIZON_S, REFUSALS, RETENTION_S, Memory
-from soundfix.locate.state.room import MOST_REPORTS, empty_memory, with_needs_met, with_room
+from soundfix.locate.state.room import MOST_REPORTS, empty_memory, with_room
 from soundfix.locate.state.scene import Scene, lay_out, steady_arrays
 from soundfix.locate.state.told import Told, tabulate
 from soundfix.locate.stream import follow_rows, read_again
@@ -64,8 +64,6 @@ class Locator:
         self._share = share
         self._options = options
         self._memory = empty_memory(streaming=True)
-        # A standby asks for a number for each event, and NumPy is slow to find a field.
-        self._last_number = np.asarray(self._memory.scratch).reshape(1)["last_number"].data
         self._workspace = Workspace()
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
@@ -104,10 +102,8 @@ class Locator:
         memory = self._memory._replace(degraded=degraded)
         self._memory = memory = with_room(memory, num_arrays, room)
         memory.listeners["usable"] = _padded(setting.usable, len(memory.listeners), False)
-        placements = setting.scene.placements
-        by_placement = placements["region"].copy(), setting.steady[placements["array"]]
         for records in (memory.runs, memory.tracks, memory.heard):
-            slots = follow_rows(records, setting.placement_rows, *by_placement)
+            slots = follow_rows(records, setting.placement_rows, setting.scene.placements, setting.steady)
         slots = slots[memory.heard["usable"][slots]]
         reports = rows_of(memory.reports, slots)
         clock_rows, times_s = self._clocks.read(reports)
@@ -151,8 +147,8 @@ class Locator:
 
     def new_number(self) -> int:
         """Return the number under which another locator's event will be proposed here."""
-        self._last_number[0] += 1
-        return self._last_number[0]
+        self._memory.scratch["last_number"] += 1
+        return int(self._memory.scratch["last_number"])
 
     def follow(self, reports: Table, lines: Sequence[Told]) -> list[Proposal]:
         """Take `REPORT` rows that another locator has made these lines of, for a third of the work of `step`.
@@ -180,7 +176,7 @@ class Locator:
         return proposals
 
     def _widen(self, memory: Memory) -> Memory:
-        self._memory = with_needs_met(memory)
+        self._memory = with_room(memory, 0, 2 * len(memory.heard))
         return self._memory
 
 

@@ -11,19 +11,17 @@ from soundfix.locate.associate.following import take_told
 from soundfix.locate.associate.intake import admit, read
 from soundfix.locate.associate.search import search
 from soundfix.locate.associate.tracks import adopt, check, follow_up, join, move_frame, set_aside
-from soundfix.locate.associate.volleys import has_few_sounds
 from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
 from soundfix.locate.clutter.clutter_features import note_member
 from soundfix.locate.clutter.clutter_rates import clear_strays, note_stray, sum_clutter
-from soundfix.locate.coming import fetch_coming, fetch_past
-from soundfix.locate.fit.measure import arrival, points_elsewhere
+from soundfix.locate.coming import fetch_coming
+from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.ahead import TRACK_LINES, fetch_tracks
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.kernels.reference import by_reference
 from soundfix.locate.state.deadlines import pop_deadline
-from soundfix.locate.state.memory import NOBODY, PROPOSALS_PER_STEP, Memory, at
-from soundfix.locate.state.room import is_short_of_room
+from soundfix.locate.state.memory import LOOK_BACK_S, NOBODY, PROPOSALS_PER_STEP, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.state.timelines import (
     expected_between,
@@ -54,9 +52,7 @@ def _advance(
     scene: Scene, memory: Memory, reports: Table, clock_rows: Ints, times_s: Floats, first: int, now_s: float
 ) -> int:
     scratch, index = memory.scratch, first
-    while scratch["num_proposed"] + PROPOSALS_PER_STEP <= len(memory.proposed) and not is_short_of_room(
-        memory
-    ):
+    while scratch["num_proposed"] + PROPOSALS_PER_STEP <= len(memory.proposed):
         next_s = reports[index]["received_s"] if index < len(reports) else now_s
         if _is_line_due(memory, reports, index):
             take_told(scene, memory, memory.told[scratch["next_told"]])
@@ -73,10 +69,11 @@ def _advance(
             break
         elif index < len(reports):
             scratch["now_s"] = max(scratch["now_s"], next_s)
-            fetch_coming(scene, memory, reports, clock_rows, index)
+            scratch["wants_room"] = _wants_room(memory)
+            if scratch["wants_room"]:
+                break
+            fetch_coming(scene, memory, reports, clock_rows, times_s, index)
             serial = admit(scene, memory, reports[index], clock_rows[index], times_s[index])
-            if index + 1 < len(reports) and clock_rows[index + 1] != NO_ROW:
-                fetch_past(memory, memory.listeners[reports[index + 1]["array"]], times_s[index + 1])
             if serial != NOBODY:
                 _explain(scene, memory, at(memory.heard, serial))
                 scratch["sweep_s"] = min(scratch["sweep_s"], next_sweep_s(scratch["now_s"] + SEED_WAIT_S))
@@ -84,6 +81,15 @@ def _advance(
         else:
             return index + 1
     return index
+
+
+@kernel
+def _wants_room(memory: Memory) -> bool:
+    """Return whether the rings should grow before the next report takes the slot of an earlier one."""
+    serial = memory.scratch["last_heard"] + 1
+    if len(memory.heard) >= memory.scratch["most_reports"] or at(memory.heard, serial)["serial"] == NOBODY:
+        return False
+    return bool(at(memory.reports, serial)["received_s"] > memory.scratch["now_s"] - LOOK_BACK_S)
 
 
 @kernel
@@ -122,7 +128,6 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
     span_s = _ANNOUNCED_SLACK_S + 8 * listener["clock_sigma_s"]
     places = expected_between(memory, listener, time_s - span_s, time_s + span_s)
     fetch_tracks(memory, places)
-    timely, count, num_ahead = memory.scratch["nearby"], 0, 0
     for place in places:
         serial = serial_at(memory, place)
         track = at(memory.tracks, serial)
@@ -130,17 +135,7 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
             continue
         if abs(arrival(track, heard)[1] - time_s) > window_s(track, listener):
             continue
-        timely[count] = serial
-        if has_few_sounds(scene) or not points_elsewhere(track, heard):
-            fetch(track, TRACK_LINES)
-            timely[count], timely[num_ahead] = timely[num_ahead], serial
-            num_ahead += 1
-        count += 1
-    for index in range(count):
-        # The tracks that it points to come first. If one of them explains it firmly, no other can do better.
-        if index == num_ahead and best_surplus >= scene.options["firm_odds"]:
-            break
-        track = at(memory.tracks, timely[index])
+        fetch(track, TRACK_LINES)
         gain = gain_by_joining(scene.laws, track, heard)
         surplus = gain - scene.options["join_odds"]
         if not surplus > best_surplus:
@@ -149,25 +144,24 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
         if rival < track["count"]:
             surplus = min(surplus, gain - track["gains"][rival])
         if surplus > best_surplus:
-            best, best_gain, best_surplus = timely[index], gain, surplus
+            best, best_gain, best_surplus = serial, gain, surplus
     return best, best_gain
 
 
 @compiled
-def follow_rows(records: Table, placement_rows: Ints, regions: Ints, steady: Mask) -> Ints:
+def follow_rows(records: Table, placement_rows: Ints, placements: Table, steady: Mask) -> Ints:
     """Give reports, tracks or runs their placements' new rows and regions. Return those of unsteady arrays.
 
-    The last two are by new placement. One whose placement has gone gets the first, so that no kernel reads
-    beyond a table.
+    One whose placement has gone gets the first, so that no kernel reads beyond a table.
     """
     unsteady, count = np.empty(len(records), np.int64), 0
     for slot in range(len(records)):
         record = records[slot]
         if record["serial"] != NOBODY:
             row = placement_rows[record["placement"]] if len(placement_rows) else NO_ROW
-            record["placement"], record["region"] = max(row, 0), regions[row] if row >= 0 else 0
+            record["placement"], record["region"] = max(row, 0), placements[row]["region"] if row >= 0 else 0
             unsteady[count] = slot
-            count += row == NO_ROW or not steady[row]
+            count += row == NO_ROW or not steady[placements[row]["array"]]
     return unsteady[:count]
 
 

@@ -9,7 +9,6 @@ import math
 from enum import IntEnum
 from typing import NamedTuple
 
-from soundfix.compiler.simd import any_of, where
 from soundfix.model.arrays import Floats
 from soundfix.model.jit import inlined
 from soundfix.model.vectors import Vector, cross, dot, mix, scaled
@@ -126,24 +125,24 @@ def likeliest_direction(reading: Reading) -> Vector:
 def aim(path: Path, reading: Reading) -> Aim:
     """Compare a reported direction with the path's, in as much as the array can measure."""
     apparent, doa, top, worth = _apparent(path), reading.doa, reading.top, 1.0
-    is_folded, is_flat = reading.sensing == Sensing.FOLDED.value, reading.sensing == Sensing.AZIMUTH.value
-    if any_of(is_folded):
+    if reading.sensing == Sensing.FOLDED:
         rise = dot(apparent, top)
-        worth = where(is_folded, rise * rise / (rise * rise + _GRAZING**2), 1.0)
-        doa = mix(1.0, doa, where(is_folded & (rise * dot(doa, top) < 0), -2 * dot(doa, top), 0.0), top)
-    upward = cross(doa, reading.across)
-    if any_of(is_flat):
-        apparent = mix(1.0, apparent, where(is_flat, -dot(apparent, top), 0.0), top)
-        flat, worth = where(is_flat, 1.0, 0.0), where(is_flat, 0.0, worth)
-        doa, upward = mix(1 - flat, doa, flat, cross(reading.across, top)), scaled(1 - flat, upward)
+        worth = rise * rise / (rise * rise + _GRAZING**2)
+        if rise * dot(doa, top) < 0:
+            doa = mix(1.0, doa, -2 * dot(doa, top), top)
+    elif reading.sensing == Sensing.AZIMUTH:
+        apparent, doa = mix(1.0, apparent, -dot(apparent, top), top), cross(reading.across, top)
+        worth = 0.0
     per_length = 1 / math.sqrt(max(dot(apparent, apparent), _OVERHEAD**2))
     predicted = scaled(per_length, apparent)
     cosine = dot(doa, predicted)
+    if cosine < _OPPOSITE:
+        return Aim(Angle(2.0, (0.0, 0.0, 0.0)), Angle(0.0, (0.0, 0.0, 0.0)), worth, cosine)
     # Stretching to the chord keeps a direction that points away from looking like one that points here.
-    stretch = where(cosine < _OPPOSITE, 0.0, math.sqrt(2 / (1 + max(cosine, _OPPOSITE))))
+    stretch = math.sqrt(2 / (1 + cosine))
     astray = mix(1.0, doa, -cosine, predicted)
     azimuth = _angle(reading.across, predicted, astray, stretch, per_length)
-    azimuth = Angle(where(cosine < _OPPOSITE, 2.0, azimuth.error_rad), azimuth.slope)
+    upward = cross(doa, reading.across) if reading.sensing != Sensing.AZIMUTH else (0.0, 0.0, 0.0)
     return Aim(azimuth, _angle(upward, predicted, astray, stretch, per_length), worth, cosine)
 
 

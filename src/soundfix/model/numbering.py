@@ -15,7 +15,7 @@ from soundfix.model.tables import joined
 
 UNNUMBERED = 2**30
 """Stands for an array that is left out. It lies beyond every table."""
-# A locator keeps 1 kB for each array. This is above a park's cold start, and one token's default quota.
+# A locator keeps 6 kB for each array. This is above a park's cold start, and one token's default quota.
 _MOST_WAITING = 30_000
 
 

@@ -10,13 +10,11 @@ from soundfix.locate.associate.evidence import (
     shared_members,
     window_s,
 )
-from soundfix.locate.associate.volleys import has_few_sounds
 from soundfix.locate.fit.fuse import fit, fit_roughly, fold_in, remove_member, start, weigh_members
-from soundfix.locate.fit.measure import arrival, compare, foreseen, log_odds, points_elsewhere
+from soundfix.locate.fit.measure import arrival, compare, foreseen, log_odds
 from soundfix.locate.kernels.ahead import WHOLE_LINES
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.holds import FIRM, hold_on
 from soundfix.locate.state.memory import MAX_MEMBERS, NOBODY, YOUNG, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.state.timelines import (
@@ -46,18 +44,6 @@ def gain_by_joining(laws: Record, track: Record, heard: Record) -> float:
 
 
 @kernel
-def is_explained(scene: Scene, memory: Memory, serial: int) -> bool:
-    """Return whether a well-known sound explains a report firmly. Where sounds are few, any gain is high."""
-    return hold_on(memory, serial) == FIRM and not has_few_sounds(scene)
-
-
-@kernel
-def is_spoken_for(scene: Scene, memory: Memory, track: Record, heard: Record) -> bool:
-    """Return whether such a report points away from a track, which then cannot rival its own sound."""
-    return is_explained(scene, memory, heard["serial"]) and points_elsewhere(track, heard)
-
-
-@kernel
 def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tuple[int, float]:
     """Return the report that a witness outside the track could add to it, or NOBODY, and its gain."""
     listener, arrival_s = memory.listeners[post["array"]], arrival(track, post)[1]
@@ -65,8 +51,7 @@ def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tu
     best, best_gain = NOBODY, scene.options["join_odds"]
     places = heard_between(memory, listener, arrival_s - span_s, arrival_s + span_s)
     for place in places:
-        serial = serial_at(memory, place)
-        fetch(at(memory.heard, serial), 1 if is_explained(scene, memory, serial) else WHOLE_LINES)
+        fetch(at(memory.heard, serial_at(memory, place)), WHOLE_LINES)
     if (
         not len(places)
         or track["count"] == MAX_MEMBERS
@@ -76,7 +61,7 @@ def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tu
     for place in places:
         serial = serial_at(memory, place)
         heard = at(memory.heard, serial)
-        if is_readable(heard, serial, track["frame"]) and not is_spoken_for(scene, memory, track, heard):
+        if is_readable(heard, serial, track["frame"]):
             gain = gain_by_joining(scene.laws, track, heard)
             # A draft pays for what it takes from a young track when it is judged as a whole.
             open_to_it = track["serial"] == NOBODY and at(memory.tracks, heard["track"])["count"] <= YOUNG

@@ -174,7 +174,7 @@ def revise(memory: Memory, number: int, line: Record, covariance: tuple[float, f
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])
         heard["event"], heard["line"] = number, event["line"]
-        report_id, place = at(memory.ids, line["members"][k]), proposal["stop"]
+        report_id, place = at(memory.reports, line["members"][k])["id"], proposal["stop"]
         while place > proposal["first"] and ids[place - 1] > report_id:
             ids[place] = ids[place - 1]
             place -= 1

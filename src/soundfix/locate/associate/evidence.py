@@ -14,9 +14,9 @@ from soundfix.locate.associate.routine import is_routine
 from soundfix.locate.associate.volleys import is_shot_among_arrays
 from soundfix.locate.clutter.rain import count_missing, is_in_rain
 from soundfix.locate.clutter.singers import chorus
-from soundfix.locate.fit.compared import find_gains
+from soundfix.locate.fit.compared import compared
 from soundfix.locate.fit.fuse import ground_row
-from soundfix.locate.fit.measure import Row, arrival, cue_density, detection, spread
+from soundfix.locate.fit.measure import Row, arrival, cue_density, detection, log_odds, spread
 from soundfix.locate.kernels.ahead import (
     SOURCE_LINES,
     WITNESS_LINES,
@@ -113,8 +113,10 @@ def _bout_hz(gap_s: float) -> float:
 @kernel
 def echo_hz(laws: Record, relative_range: float, delay_s: float) -> float:
     """Return the rate at which an array reports a sound's echoes, `delay_s` after its direct arrival."""
-    fading = math.exp(-max(delay_s, 0.0) / laws["echo_delay_s"]) / laws["echo_delay_s"]
-    return float(where(delay_s <= 0, 0.0, laws["echo_share"] * detection(laws, relative_range) * fading))
+    if delay_s <= 0:
+        return 0.0
+    fading = math.exp(-delay_s / laws["echo_delay_s"]) / laws["echo_delay_s"]
+    return float(laws["echo_share"] * detection(laws, relative_range) * fading)
 
 
 @kernel
@@ -174,9 +176,9 @@ def agreement(scene: Scene, memory: Memory, track: Record) -> float:
     """Return the log odds of the track last fitted, before silence, which can only lower them."""
     laws = scene.laws
     odds = 0.0
-    find_gains(scene, memory, track, False)
     for k in range(track["count"]):
-        odds += memory.scratch["gains"][k]
+        heard = at(memory.heard, track["members"][k])
+        odds += log_odds(laws, track, heard, compared(memory, k))
     ground = ground_row(track)
     odds -= (ground.residual**2 / ground.variance + math.log(2 * math.pi * ground.variance)) / 2
     track["sounds_hz_per_m2"] = _sounds_hz_per_m2(scene, memory, track)
@@ -385,19 +387,13 @@ def _vouches(memory: Memory, other: Record, track: Record) -> bool:
 
 
 @kernel
-def believed_carries(scene: Scene, memory: Memory, track: Record) -> float:
-    """Return a vector of the chance of each carry, for a sound at a track's place."""
-    each = from_index(0)
-    return float(where(each < len(CARRIES), nearest_listener(scene, memory, track)["carry"][each], 0.0))
-
-
-@kernel
 def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
     """Return the log of the chance that no other witness in `scratch` has delivered a report by now.
 
     It is averaged over how far the sound may have carried. The chance of each carry is left in `scratch`.
     """
-    laws, each, chances = scene.laws, from_index(0), believed_carries(scene, memory, track)
+    laws, each = scene.laws, from_index(0)
+    chances = where(each < len(CARRIES), nearest_listener(scene, memory, track)["carry"][each], 0.0)
     raining, per_carry = is_in_rain(memory, at(memory.heard, track["members"][0])), 1 / _CARRIES[each]
     sieve = 0  # A bit for each member's array, which spares most witnesses the search among the members.
     for k in range(track["count"]):

@@ -52,14 +52,14 @@ def _find_members(memory: Memory, line: Record, told: Record) -> None:
 def _serial_of(memory: Memory, report_id: int) -> int:
     """Return the serial of the report with this id, or NOBODY. Ids rise at least as fast as serials."""
     high = memory.scratch["last_heard"]
-    low = max(high - min(at(memory.ids, high) - report_id, len(memory.reports) - 1), 1)
+    low = max(high - min(at(memory.reports, high)["id"] - report_id, len(memory.reports) - 1), 1)
     while low < high:
         middle = (low + high) // 2
-        if at(memory.ids, middle) < report_id:
+        if at(memory.reports, middle)["id"] < report_id:
             low = middle + 1
         else:
             high = middle
-    return int(high) if at(memory.ids, high) == report_id else NOBODY
+    return int(high) if at(memory.reports, high)["id"] == report_id else NOBODY
 
 
 @kernel
@@ -87,7 +87,7 @@ def _find_track(scene: Scene, memory: Memory, line: Record, told: Record) -> int
     track = at(memory.tracks, serial)
     if track["serial"] != serial:
         return NOBODY
-    if at(memory.ids, memory.scratch["last_heard"]) > told["after_id"]:
+    if at(memory.reports, memory.scratch["last_heard"])["id"] > told["after_id"]:
         gather(scene, memory, track)
     clear_strays(memory, track)
     return int(serial)

@@ -2,7 +2,6 @@
 
 import math
 
-from soundfix.compiler.simd import total, where, width
 from soundfix.locate.associate.evidence import ECHO_WINDOW_S, echo_hz, repeat_hz
 from soundfix.locate.associate.radio import note_delay
 from soundfix.locate.associate.tracks import set_aside
@@ -14,13 +13,14 @@ from soundfix.locate.clutter.misprints import may_be_misprinted, misprint_hz
 from soundfix.locate.clutter.strays import stray_focus
 from soundfix.locate.fit.measure import arrival, bearing_odds, note_direction
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import HORIZON_S, LEAST_RETENTION_S, NOBODY, Memory, at, at_each
+from soundfix.locate.state.memory import HORIZON_S, LEAST_RETENTION_S, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.state.timelines import (
-    entries_from,
     expected_between,
     heard_between,
     note_heard,
+    serial_at,
+    time_at,
 )
 from soundfix.model.calibration import NO_ROW, has_heading
 from soundfix.model.report import HEARTBEAT_KIND
@@ -67,7 +67,6 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     set_aside(memory, heard)
     note_delay(scratch, scratch["now_s"] - time_s)
     memory.reports[serial & (len(memory.reports) - 1)] = report
-    memory.ids[serial & (len(memory.ids) - 1)] = report["id"]
     heard["serial"] = scratch["last_heard"] = serial
     heard["track"], heard["event"], heard["usable"] = NOBODY, NOBODY, True
     settle_reports(scene, memory, listener, time_s)
@@ -137,30 +136,34 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
 def _expected_echoes_hz(scene: Scene, memory: Memory, heard: Record) -> float:
     listener, rate_hz = memory.listeners[heard["array"]], 0.0
     time_s = heard["time_s"]
-    places = expected_between(memory, listener, time_s - ECHO_WINDOW_S, time_s + _ECHO_SLACK_S)
-    for first in range(places.start, places.stop, width()):
-        entry, is_there = entries_from(memory, places, first)
-        track = at_each(memory.tracks, entry["serial"])
-        range_m, arrival_s = arrival(track, heard)
-        each_hz = echo_hz(scene.laws, range_m / (track["half_range_m"] * heard["reach"]), time_s - arrival_s)
-        rate_hz += total(where(is_there & (track["serial"] == entry["serial"]), each_hz, 0.0))
+    for place in expected_between(memory, listener, time_s - ECHO_WINDOW_S, time_s + _ECHO_SLACK_S):
+        track = at(memory.tracks, serial_at(memory, place))
+        if track["serial"] == serial_at(memory, place):
+            range_m, arrival_s = arrival(track, heard)
+            rate_hz += echo_hz(
+                scene.laws, range_m / (track["half_range_m"] * heard["reach"]), time_s - arrival_s
+            )
     return rate_hz
 
 
 @kernel
 def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
     """Return the rate of clutter that would be as likely to give this report as its forerunners' sources."""
-    listener, from_s, rate_hz = memory.listeners[heard["array"]], heard["time_s"] - REPEAT_WINDOW_S, 0.0
-    places = heard_between(memory, listener, from_s, math.inf)
-    for first in range(places.start, places.stop, width()):
-        entry, is_there = entries_from(memory, places, first)
-        other = at_each(memory.heard, entry["serial"])
-        variance = heard["bearing_var"] + other["bearing_var"]
-        q = 2 * (1 - heard["east"] * other["east"] - heard["north"] * other["north"]) / variance
-        focus = where(heard["aimed"] & other["aimed"], bearing_odds(q, variance), 1.0)
-        if listener["surged_s"] >= from_s:
+    listener, rate_hz = memory.listeners[heard["array"]], 0.0
+    east, north, from_s = heard["east"], heard["north"], heard["time_s"] - REPEAT_WINDOW_S
+    has_surged = listener["surged_s"] >= from_s
+    for place in heard_between(memory, listener, from_s, math.inf):
+        other = at(memory.heard, serial_at(memory, place))
+        if other["retrigger"]:
+            continue
+        focus = 1.0
+        if heard["aimed"] and other["aimed"]:
+            other_east, other_north = other["east"], other["north"]
+            variance = heard["bearing_var"] + other["bearing_var"]
+            q = 2 * (1 - east * other_east - north * other_north) / variance
+            focus = bearing_odds(q, variance)
+        if has_surged:
             # What a surge repeats is in its own rate.
             focus *= 1 - other["stray"] * surge_share(other)
-        each_hz = repeat_hz(heard["time_s"] - entry["time_s"]) * focus
-        rate_hz += total(where(is_there & (other["retrigger"] == 0), each_hz, 0.0))
+        rate_hz += repeat_hz(heard["time_s"] - time_at(memory, place)) * focus
     return _UNSEEN_SHARE * rate_hz

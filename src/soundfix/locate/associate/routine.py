@@ -15,16 +15,11 @@ ROUTINE_HZ_PER_KM2 = 0.05
 
 
 @kernel
-def is_busy_at(scene: Scene, memory: Memory, heard: Record) -> bool:
-    """Return whether sounds are many about a report's array, on sharp clocks."""
-    hz_per_km2 = memory.listeners[heard["array"]]["activity"] * scene.laws["sounds_hz_per_km2"]
-    return bool(hz_per_km2 > ROUTINE_HZ_PER_KM2 and not scene.regions[heard["region"]]["by_receipts"])
-
-
-@kernel
 def is_routine_at(scene: Scene, memory: Memory, heard: Record) -> bool:
     """Return whether sounds are routine about a report's array."""
-    return is_busy_at(scene, memory, heard) and not is_in_rain(memory, heard)
+    hz_per_km2 = memory.listeners[heard["array"]]["activity"] * scene.laws["sounds_hz_per_km2"]
+    is_hard = scene.regions[heard["region"]]["by_receipts"] or is_in_rain(memory, heard)
+    return bool(hz_per_km2 > ROUTINE_HZ_PER_KM2 and not is_hard)
 
 
 @kernel

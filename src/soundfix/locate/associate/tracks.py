@@ -6,7 +6,6 @@ three members or more, or two in a degraded region. Until it is closed it has ex
 
 import math
 
-from soundfix.compiler.simd import put
 from soundfix.locate.associate.activity import note_sound
 from soundfix.locate.associate.crowds import FIRST_CHECK_S
 from soundfix.locate.associate.drafts import absorb_twin, best_report, gain_by_joining
@@ -14,7 +13,6 @@ from soundfix.locate.associate.events import abandon, inheritance, orphan
 from soundfix.locate.associate.evidence import (
     ECHO_WINDOW_S,
     agreement,
-    believed_carries,
     echo_hz,
     find_due_witnesses,
     find_witnesses,
@@ -61,7 +59,6 @@ from soundfix.locate.state.memory import (
     Memory,
     at,
 )
-from soundfix.locate.state.room import note_new_track
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.state.timelines import (
     heard_between,
@@ -80,8 +77,6 @@ _WELL_HEARD = 9
 _FLIGHT_ODDS = 3.0
 # A locator that follows another seeks a bullet for one sound in so many, which shows where there are rifles.
 _TRACED_ONE_IN = 8
-# It asks how far a routine sound carried for one in so many, and takes the rest to have carried as usual.
-_WEIGHED_ONE_IN = 4
 
 
 @kernel
@@ -105,7 +100,6 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
             _give_up(memory, loser, heard)
     memory.tracks[serial & (len(memory.tracks) - 1)] = draft
     track["serial"] = scratch["last_track"] = serial
-    note_new_track(memory, serial)
     track["number"], track["born_s"] = NOBODY, scratch["now_s"]
     track["crack_spread"][0] = track["crack_spread"][1] = track["crack_spread"][2] = 0.0
     track["crack_odds"] = math.inf
@@ -392,11 +386,8 @@ def _part_from_flight(scene: Scene, memory: Memory, track: Record) -> bool:
 def _learn_from(scene: Scene, memory: Memory, track: Record) -> None:
     """Let a track that has stood to its end tell how often sounds are made there, and how far they carry."""
     clear_strays(memory, track)
-    if memory.scratch["following"] and track["serial"] % _WEIGHED_ONE_IN and is_routine(scene, memory, track):
-        put(memory.scratch["carry_chances"], 0, believed_carries(scene, memory, track))
-    else:
-        find_witnesses(scene, memory, track)
-        weigh_silence(scene, memory, track)
+    find_witnesses(scene, memory, track)
+    weigh_silence(scene, memory, track)
     note_sound(scene, memory, track)
     note_directions(memory, track)
 

@@ -10,7 +10,7 @@ import math
 
 from soundfix.locate.associate.activity import pool_activity, stretch_cues
 from soundfix.locate.associate.budget import refund
-from soundfix.locate.associate.routine import is_busy_at, is_routine_at
+from soundfix.locate.associate.routine import is_routine_at
 from soundfix.locate.associate.volleys import is_later_round
 from soundfix.locate.clutter.clutter_features import is_raining, learn_marks, weigh_marks
 from soundfix.locate.fit.measure import cue_density
@@ -43,8 +43,6 @@ _BUSY_FACTOR = 1.3
 _LINGERING_SHARE = 0.25
 # A district is pooled again after this long: for a stray, for any report in a surge, and for any at all.
 _STRAY_STALE_S, _SURGE_STALE_S, _STALE_S = 0.15, 0.5, 5.0
-# A locator that follows another publishes nothing, so among routine sounds it may see a change later.
-_FOLLOWED_STRAY_STALE_S, _FOLLOWED_STALE_S = 2.0, 15.0
 _TELLING_STRAY = 0.5  # A stray that counts for less is likelier an echo, and no sign of a surge.
 # When an array's rate rises by this factor, its reports of this long before are weighed again.
 _RISE, _REWEIGHED_S = 1.3, 2.5
@@ -59,16 +57,9 @@ def weigh_chance(scene: Scene, memory: Memory, heard: Record) -> None:
     """Set the rate of chance reports that look like this new one."""
     listener = memory.listeners[heard["array"]]
     stale_s = _SURGE_STALE_S if listener["surge_hz"] else _STALE_S
-    stale_s = _FOLLOWED_STALE_S if _is_only_followed(scene, memory, heard) else stale_s
     if not memory.scratch["now_s"] - listener["pooled_s"] < stale_s:
         _pool(scene, memory, heard)
     _weigh(scene, memory, heard)
-
-
-@kernel
-def _is_only_followed(scene: Scene, memory: Memory, heard: Record) -> bool:
-    is_calm = not memory.listeners[heard["array"]]["surge_hz"]
-    return bool(memory.scratch["following"] and is_calm and is_busy_at(scene, memory, heard))
 
 
 @kernel
@@ -114,8 +105,7 @@ def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
     heard["stray"] = clutter_hz / (clutter_hz + heard["echo_hz"] + heard["lasting_hz"])
     _count(memory, heard, heard["stray"])
     is_echo = heard["stray"] <= _TELLING_STRAY and is_routine_at(scene, memory, heard)
-    stale_s = _FOLLOWED_STRAY_STALE_S if _is_only_followed(scene, memory, heard) else _STRAY_STALE_S
-    if not (is_echo or memory.scratch["now_s"] - listener["pooled_s"] < stale_s):
+    if not (is_echo or memory.scratch["now_s"] - listener["pooled_s"] < _STRAY_STALE_S):
         _pool(scene, memory, heard)
         for place in heard_between(memory, listener, heard["time_s"] - _REWEIGHED_S, math.inf):
             serial = serial_at(memory, place)

@@ -6,10 +6,9 @@ These kernels change only the track that they are given, so they serve drafts to
 
 import math
 
-from soundfix.compiler.simd import from_index, total, where, width
-from soundfix.compiler.small_matrices import invert
+from soundfix.compiler.small_matrices import add_multiple, invert
 from soundfix.locate.associate.volleys import judge_gap
-from soundfix.locate.fit.compared import compare_members, compared_from, find_gains
+from soundfix.locate.fit.compared import compare_members, compared
 from soundfix.locate.fit.hills import guess_rise_m, height_var_m2, highest_hill_m
 from soundfix.locate.fit.loudness import allow_for_loudness
 from soundfix.locate.fit.measure import (
@@ -18,6 +17,8 @@ from soundfix.locate.fit.measure import (
     arrival,
     compare,
     foreseen,
+    held_out,
+    log_odds,
     pull,
     robust_weights,
     spread,
@@ -28,7 +29,6 @@ from soundfix.locate.state.scene import FAMILIES, Scene
 from soundfix.model.arrays import Floats
 from soundfix.model.ground import HEIGHT_SIGMA_M, gradient_covariance, plane_weight
 from soundfix.model.jit import inlined
-from soundfix.model.vectors import dot
 
 _MAX_ITERATIONS = 10
 # A step shorter than this, in squared sigmas, is not taken. A few reports need a much finer fit than many,
@@ -98,9 +98,10 @@ def _descend(scene: Scene, memory: Memory, track: Record, converged: float) -> N
 def weigh_members(scene: Scene, memory: Memory, track: Record) -> int:
     """Set each gain of the track last fitted, judged by the others, and return the place of the least."""
     weakest = 0
-    find_gains(scene, memory, track, True)
     for k in range(track["count"]):
-        track["gains"][k] = memory.scratch["gains"][k]
+        heard = at(memory.heard, track["members"][k])
+        seen = held_out(scene.laws, track, compared(memory, k))
+        track["gains"][k] = log_odds(scene.laws, track, heard, seen)
         if track["gains"][k] < track["gains"][weakest]:
             weakest = k
     return weakest
@@ -183,26 +184,26 @@ def settle(scene: Scene, memory: Memory, track: Record) -> None:
 def _find_ground(laws: Record, memory: Memory, track: Record) -> None:
     """Fit `model.ground`'s plane to the members, and note the nearest of them."""
     source, nearest_m2, roughness = track["source"], math.inf, laws["ground_roughness"]
-    summed = east_m = north_m = height_m = xx = xy = yy = xz = yz = 0.0
+    total = east_m = north_m = height_m = xx = xy = yy = xz = yz = 0.0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         x, y, z = heard["x_m"] - source[0], heard["y_m"] - source[1], heard["z_m"]
         weight = plane_weight(x * x + y * y, roughness)
-        summed, height_m = summed + weight, height_m + weight * z
+        total, height_m = total + weight, height_m + weight * z
         east_m, north_m = east_m + weight * x, north_m + weight * y
         xx, xy, yy = xx + weight * x * x, xy + weight * x * y, yy + weight * y * y
         xz, yz = xz + weight * x * z, yz + weight * y * z
         if x * x + y * y < nearest_m2:
             nearest_m2 = x * x + y * y
             track["region"], track["placement"] = heard["region"], heard["placement"]
-    x, y = east_m / summed, north_m / summed
+    x, y = east_m / total, north_m / total
     xx, xy, yy = gradient_covariance(
         xx - x * east_m, xy - x * north_m, yy - y * north_m, laws["ground_slope"]
     )
     xz, yz, gradient = xz - x * height_m, yz - y * height_m, track["ground_gradient"]
     gradient[0], gradient[1] = xx * xz + xy * yz, xy * xz + yy * yz
     track["ground_at"][0], track["ground_at"][1] = source[0], source[1]
-    track["ground_m"] = height_m / summed - gradient[0] * x - gradient[1] * y
+    track["ground_m"] = height_m / total - gradient[0] * x - gradient[1] * y
     track["nearest_m"] = math.sqrt(nearest_m2)
     track["ground_var"] = (
         HEIGHT_SIGMA_M**2 + roughness**2 * nearest_m2 + xx * x * x + 2 * xy * x * y + yy * y * y
@@ -225,21 +226,18 @@ def ground_row(track: Record) -> Row:
 @kernel
 def _judge_kind(laws: Record, memory: Memory, track: Record) -> None:
     """Take the likeliest kind, but an onset noise that allows for the labels being wrong."""
-    summed, onset_var, best = 0.0, 0.0, 0.0
-    labels = memory.scratch["labels"]
+    total, onset_var, best = 0.0, 0.0, 0.0
     for family in range(FAMILIES):
-        labels[family]["chance"], labels[family]["kind"] = laws["kind_share"][family], -1
-    for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        label = labels[heard["family"]]
-        label["chance"], label["kind"] = label["chance"] * laws["label_worth"], heard["kind"]
-    for family in range(FAMILIES):
-        chance, kind = labels[family]["chance"], labels[family]["kind"]
-        summed += chance
+        chance, kind = laws["kind_share"][family], -1
+        for k in range(track["count"]):
+            heard = at(memory.heard, track["members"][k])
+            if heard["family"] == family:
+                chance, kind = chance * laws["label_worth"], heard["kind"]
+        total += chance
         onset_var += chance * laws["onset_sigma_s"][family] ** 2
         if kind >= 0 and chance > best:
             best, track["family"], track["kind"] = chance, family, kind
-    track["onset_var"] = onset_var / summed
+    track["onset_var"] = onset_var / total
     track["half_range_m"] = laws["half_range_m"][track["family"]]
 
 
@@ -258,11 +256,10 @@ def _linearise(scene: Scene, memory: Memory, track: Record, trust_times: bool) -
     information[0, 0] += 1 / _DAMPING_M**2
     information[1, 1] += 1 / _DAMPING_M**2
     compare_members(scene, memory, track)
-    for first in range(0, track["count"], width()):
-        seen, share = compared_from(memory, first), where(from_index(first) < track["count"], 1.0, 0.0)
+    for k in range(track["count"]):
+        seen = compared(memory, k)
         time_weight, direction_weight = robust_weights(scene.laws, seen)
-        time_weight = where(trust_times, time_weight, 1.0)
-        _accumulate(information, gradient, seen, share * time_weight, share * direction_weight)
+        accumulate(information, gradient, seen, time_weight if trust_times else 1.0, direction_weight)
     track["log_volume"] = 2 * math.log(2 * math.pi) - math.log(invert(information, 4)) / 2
     return spread(track["covariance"], _as_row(gradient))
 
@@ -282,25 +279,33 @@ def _step(gradient: Floats, track: Record) -> None:
         track["source"][axis] += share * pull(covariance, downhill, axis)
 
 
-@inlined
-def _accumulate(
+@kernel
+def accumulate(
     information: Floats, gradient: Floats, seen: Comparison, time_weight: float, direction_weight: float
 ) -> None:
-    """Add a vector of reports to the sums of a fit. Only their times depend on the source's."""
-    time, azimuth, elevation = seen.time.slopes[:3], seen.azimuth.slopes[:3], seen.elevation.slopes[:3]
-    precision = time_weight / seen.time.variance
-    precisions = (
-        precision,
-        direction_weight / seen.azimuth.variance,
-        direction_weight / seen.elevation.variance,
-    )
-    residuals = seen.time.residual, seen.azimuth.residual, seen.elevation.residual
-    for i in range(3):
-        weighed = precisions[0] * time[i], precisions[1] * azimuth[i], precisions[2] * elevation[i]
-        gradient[i] += total(dot(weighed, residuals))
-        information[i, 3] = information[3, i] = information[i, 3] + total(weighed[0])
-        for j in range(i + 1):
-            added = total(dot(weighed, (time[j], azimuth[j], elevation[j])))
-            information[i, j] = information[j, i] = information[i, j] + added
-    gradient[3] += total(precision * residuals[0])
-    information[3, 3] += total(precision)
+    """Add one report to the sums of a fit, whose first unknowns are the source's."""
+    slopes = seen.time.slopes, seen.azimuth.slopes, seen.elevation.slopes
+    accumulate_by(slopes, information, gradient, seen, time_weight, direction_weight)
+
+
+@inlined
+def accumulate_by(
+    slopes: tuple[tuple[float, ...], ...],
+    information: Floats,
+    gradient: Floats,
+    seen: Comparison,
+    time_weight: float,
+    direction_weight: float,
+) -> None:
+    """Do the same given the slopes of its time, azimuth and elevation by any unknowns."""
+    time, azimuth, elevation = slopes
+    time_precision = time_weight / seen.time.variance
+    azimuth_precision = direction_weight / seen.azimuth.variance
+    elevation_precision = direction_weight / seen.elevation.variance
+    add_multiple(gradient, time_precision * seen.time.residual, time)
+    add_multiple(gradient, azimuth_precision * seen.azimuth.residual, azimuth)
+    add_multiple(gradient, elevation_precision * seen.elevation.residual, elevation)
+    for i in range(len(time)):
+        add_multiple(information[i], time_precision * time[i], time)
+        add_multiple(information[i], azimuth_precision * azimuth[i], azimuth)
+        add_multiple(information[i], elevation_precision * elevation[i], elevation)

@@ -1,15 +1,12 @@
 """One report against one source: its three residuals, their noise, and the odds that it is the source's.
 
 A residual is what was reported less what is predicted. The predictions are those of `model.measurement`.
-Most of these kernels serve for a vector of reports too: see `compiler/simd.py`.
 """
 
 import math
 from typing import NamedTuple
 
-import numpy as np
-
-from soundfix.compiler.simd import any_of, where
+from soundfix.compiler.simd import where
 from soundfix.locate.associate.volleys import gap_odds
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.scene import by_range, label_odds
@@ -31,7 +28,7 @@ from soundfix.model.measurement import (
     travel_s,
 )
 from soundfix.model.noise import RELIABILITY_KNOTS
-from soundfix.model.vectors import Vector, cross, top_of, turned, vector
+from soundfix.model.vectors import cross, top_of, turned, vector
 
 # The share of direct reports whose direction says nothing, beyond the Student-t law's own tail.
 WILD_DIRECTION_SHARE = 0.03
@@ -50,9 +47,6 @@ _MOST_LEVERAGE = 1 - 1e-4
 _BEARING_PEAK = 2.5
 # The density of a unit Student-t law at its centre, at the 4 degrees of freedom of directions.
 _AZIMUTH_PEAK = 0.375
-_ONE = np.float64(1.0)
-# A ray that misses by so many sigmas is wild. They include these, for all that a quick test leaves out.
-_ELSEWHERE_SIGMAS, _LOOSE_M, _LOOSE_RAD = 4.0, 10.0, 0.12
 
 
 class Row(NamedTuple):
@@ -61,17 +55,6 @@ class Row(NamedTuple):
     residual: float
     variance: float
     slopes: tuple[float, float, float, float]
-
-
-class Origin(NamedTuple):
-    """Where and when a sound was made, how far it carries and how sharp it is."""
-
-    x_m: float
-    y_m: float
-    z_m: float
-    time_s: float
-    half_range_m: float
-    onset_var: float
 
 
 class Comparison(NamedTuple):
@@ -125,89 +108,43 @@ def arrival(track: Record, place: Record) -> tuple[float, float]:
 
 
 @kernel
-def points_elsewhere(track: Record, heard: Record) -> bool:
-    """Return whether a report could be of a source only with a wild direction. It reads one cache line."""
-    x_m, y_m = track["source"][0] - heard["x_m"], track["source"][1] - heard["y_m"]
-    range_m2, ahead_m = x_m * x_m + y_m * y_m, x_m * heard["east"] + y_m * heard["north"]
-    var_m2 = track["covariance"][0, 0] + track["covariance"][1, 1] + _LOOSE_M**2
-    var_m2 += (heard["bearing_var"] + _LOOSE_RAD**2) * range_m2
-    return bool(heard["aimed"] & (range_m2 - max(ahead_m, 0.0) ** 2 > _ELSEWHERE_SIGMAS**2 * var_m2))
-
-
-@inlined
-def origin_of(track: Record) -> Origin:
-    source = track["source"]
-    return Origin(source[0], source[1], source[2], source[3], track["half_range_m"], track["onset_var"])
-
-
-@kernel
 def compare(laws: Record, track: Record, heard: Record) -> Comparison:
-    path, relative_range, time = _compare_times(laws, track, origin_of(track), heard)
-    if not heard["aimed"]:
-        absent = Row(0.0, _NO_DIRECTION_VAR, (0.0, 0.0, 0.0, 0.0))
-        return Comparison(path.range_m, time, absent, absent)
-    azimuth, elevation = _compare_angles(laws, path, relative_range, heard)
-    return Comparison(path.range_m, time, azimuth, elevation)
-
-
-@inlined
-def compare_each(laws: Record, track: Record, origin: Origin, heard: Record) -> Comparison:
-    """Do the same for a vector of reports, which may each have an origin of their own in the track's air."""
-    path, relative_range, time = _compare_times(laws, track, origin, heard)
-    azimuth, elevation = _compare_angles(laws, path, relative_range, heard)
-    return Comparison(path.range_m, time, azimuth, elevation)
-
-
-@inlined
-def _compare_times(laws: Record, track: Record, origin: Origin, heard: Record) -> tuple[Path, float, Row]:
-    offset_m = origin.x_m - heard["x_m"], origin.y_m - heard["y_m"], origin.z_m - heard["z_m"]
-    path = trace(offset_m, track["speed_mps"], track["wind_mps"])
+    path = _path(track, heard)
     range_m, (x, y, z) = path.range_m, time_by_sound(path)
-    relative_range = range_m / (origin.half_range_m * heard["reach"])
+    relative_range = range_m / (track["half_range_m"] * heard["reach"])
     air_var = (track["speed_var"] + track["wind_var"]) * path.slowness**4
     time_var = (
-        origin.onset_var * by_range(laws["onset_by_range"], relative_range) ** 2
+        track["onset_var"] * by_range(laws["onset_by_range"], relative_range) ** 2
         + (laws["path_sigma_s_per_m"] ** 2 + air_var) * range_m**2
         + heard["position_var"] * path.slowness**2
         + heard["height_var"] * z * z
         + heard["clock_var"]
     )
-    arrival_s = origin.time_s + travel_s(path) + by_range(laws["lag_s"], relative_range)
-    return path, relative_range, Row(heard["time_s"] - arrival_s, time_var, (x, y, z, 1.0))
-
-
-@inlined
-def _compare_angles(laws: Record, path: Path, relative_range: float, heard: Record) -> tuple[Row, Row]:
-    across, top = heard["across"], heard["top"]
-    reading = Reading(
-        _doubles(heard["toward_x"], heard["toward_y"], heard["toward_z"]),
-        _doubles(across[0], across[1], across[2]),
-        _doubles(top[0], top[1], top[2]),
-        heard["sensing"],
+    arrival_s = track["source"][3] + travel_s(path) + by_range(laws["lag_s"], relative_range)
+    time = Row(heard["time_s"] - arrival_s, time_var, (x, y, z, 1.0))
+    absent = Row(0.0, _NO_DIRECTION_VAR, (0.0, 0.0, 0.0, 0.0))
+    if not heard["aimed"]:
+        return Comparison(range_m, time, absent, absent)
+    doa = vector((heard["toward_x"], heard["toward_y"], heard["toward_z"]))
+    seen = aim(path, Reading(doa, vector(heard["across"]), vector(heard["top"]), heard["sensing"]))
+    fading = by_range(laws["direction_by_range"], relative_range) ** 2
+    azimuth = _angle_row(path, seen.azimuth, heard["azimuth_var"] * fading + heard["heading_var"], heard)
+    variance = heard["elevation_var"] * fading
+    if heard["sensing"] != Sensing.FULL:
+        if not seen.elevation_worth * _NO_DIRECTION_VAR > variance:
+            return Comparison(range_m, time, azimuth, absent)
+        variance /= seen.elevation_worth
+    return Comparison(
+        range_m, time, azimuth, _angle_row(path, seen.elevation, variance + heard["tilt_var"], heard)
     )
-    seen, fading = aim(path, reading), by_range(laws["direction_by_range"], relative_range) ** 2
-    variance = heard["azimuth_var"] * fading + heard["heading_var"]
-    azimuth = _angle_row(path, seen.azimuth, variance, heard, heard["aimed"])
-    variance, has_elevation = heard["elevation_var"] * fading, heard["aimed"]
-    if any_of(reading.sensing != Sensing.FULL.value):
-        has_elevation = has_elevation & (seen.elevation_worth * _NO_DIRECTION_VAR > variance)
-        variance /= where(has_elevation, seen.elevation_worth, 1.0)
-    return azimuth, _angle_row(path, seen.elevation, variance + heard["tilt_var"], heard, has_elevation)
 
 
 @inlined
-def _doubles(x: float, y: float, z: float) -> Vector:
-    """Arithmetic on a record's single precision would stay in it."""
-    return _ONE * x, _ONE * y, _ONE * z
-
-
-@inlined
-def _angle_row(path: Path, angle: Angle, variance: float, heard: Record, is_there: bool) -> Row:
+def _angle_row(path: Path, angle: Angle, variance: float, heard: Record) -> Row:
     """Add the error of the array's place to the variance, and a metre for the source's own size."""
     x, y, z = angle_by_sound(path, angle, _NEAREST_M)
     variance += (heard["position_var"] + 1) * (x * x + y * y) + (heard["height_var"] + 1) * z * z
-    slopes = where(is_there, x, 0.0), where(is_there, y, 0.0), where(is_there, z, 0.0), 0.0
-    return Row(where(is_there, -angle.error_rad, 0.0), where(is_there, variance, _NO_DIRECTION_VAR), slopes)
+    return Row(-angle.error_rad, variance, (x, y, z, 0.0))
 
 
 @kernel
@@ -225,13 +162,10 @@ def pull(covariance: Floats, row: Row, axis: int) -> float:
 @kernel
 def spread(covariance: Floats, row: Row) -> float:
     """Return the variance of the row's prediction."""
-    x, y, z, time = row.slopes
-    return float(
-        x * pull(covariance, row, 0)
-        + y * pull(covariance, row, 1)
-        + z * pull(covariance, row, 2)
-        + time * pull(covariance, row, 3)
-    )
+    total = 0.0
+    for axis in range(4):
+        total += row.slopes[axis] * pull(covariance, row, axis)
+    return total
 
 
 @kernel
@@ -304,20 +238,18 @@ def bearing_odds(q: float, variance: float) -> float:
 @kernel
 def cue_density(laws: Record, heard: Record, relative_range: float) -> float:
     """Return the density, up to a constant, of the report's cues at this range, or by chance if it is NaN."""
-    cues, stretches = heard["cues"], heard["cue_stretch"]
-    one = _cue_law(laws["cue_mean"][0], laws["cue_sigma"][0], cues[0], relative_range * stretches[0])
-    other = _cue_law(laws["cue_mean"][1], laws["cue_sigma"][1], cues[1], relative_range * stretches[1])
-    return one[0] * other[0] / (one[1] * other[1])
-
-
-@inlined
-def _cue_law(means: Floats, sigmas: Floats, cue: float, relative_range: float) -> tuple[float, float]:
-    """Return one cue's density as a fraction, which is one if it is absent."""
-    mean = where(math.isnan(relative_range), means[-1], by_range(means, relative_range))
-    sigma = where(math.isnan(relative_range), sigmas[-1], by_range(sigmas, relative_range))
-    # A Student-t law with five degrees of freedom, since a loud or a faint sound moves all its cues.
-    above, below = 125 * sigma**5, (5 * sigma**2 + (cue - mean) ** 2) ** 3
-    return where(math.isnan(cue), 1.0, above), where(math.isnan(cue), 1.0, below)
+    above = below = 1.0
+    for cue in range(2):
+        if math.isnan(heard["cues"][cue]):
+            continue
+        means, sigmas = laws["cue_mean"][cue], laws["cue_sigma"][cue]
+        seeming, by_chance = relative_range * heard["cue_stretch"][cue], math.isnan(relative_range)
+        mean = where(by_chance, means[-1], by_range(means, seeming))
+        sigma = where(by_chance, sigmas[-1], by_range(sigmas, seeming))
+        # A Student-t law with five degrees of freedom, since a loud or a faint sound moves all its cues.
+        above *= 125 * sigma**5
+        below *= (5 * sigma**2 + (heard["cues"][cue] - mean) ** 2) ** 3
+    return above / below
 
 
 @kernel
@@ -325,47 +257,34 @@ def time_density(laws: Record, time: Row) -> float:
     dof, sigma_s = laws["time_dof"], math.sqrt(time.variance)
     density = laws["time_peak"] / sigma_s * student_density(time.residual**2 / time.variance, 1, dof)
     density *= 1 - laws["late_share"]
-    if any_of(time.residual > sigma_s):
+    if time.residual > sigma_s:
         late_s = laws["late_s"] + sigma_s
-        late = laws["late_share"] * math.exp(-time.residual / late_s) / late_s
-        density += where(time.residual > sigma_s, late, 0.0)
+        density += laws["late_share"] * math.exp(-time.residual / late_s) / late_s
     return float(density)
 
 
 @kernel
 def direction_odds(laws: Record, heard: Record, seen: Comparison) -> float:
+    if not heard["aimed"]:
+        return 1.0
     dof, azimuth = laws["direction_dof"], seen.azimuth
-    area = 2 * math.pi * math.sqrt(azimuth.variance * seen.elevation.variance)
-    odds = student_density(_squares(seen)[1], 2, dof) / (area * heard["direction_chance"])
-    is_flat = heard["sensing"] != Sensing.FULL.value
-    if any_of(is_flat):
+    if heard["sensing"] == Sensing.FULL:
+        area = 2 * math.pi * math.sqrt(azimuth.variance * seen.elevation.variance)
+        odds = student_density(_squares(seen)[1], 2, dof) / (area * heard["direction_chance"])
+    else:
         density = _AZIMUTH_PEAK * student_density(azimuth.residual**2 / azimuth.variance, 1, dof)
-        odds = where(is_flat, 2 * math.pi * density / math.sqrt(azimuth.variance), odds)
-    return float(where(heard["aimed"], (1 - WILD_DIRECTION_SHARE) * odds + WILD_DIRECTION_SHARE, 1.0))
+        odds = 2 * math.pi * density / math.sqrt(azimuth.variance)
+    return float((1 - WILD_DIRECTION_SHARE) * odds + WILD_DIRECTION_SHARE)
 
 
 @kernel
 def log_odds(laws: Record, track: Record, heard: Record, seen: Comparison) -> float:
     """Return the log odds that the report is the track's direct sound, against any other cause."""
-    return gain_of(track, heard, odds_but_for_gap(laws, track, track["half_range_m"], heard, seen))
-
-
-@inlined
-def gain_of(track: Record, heard: Record, odds: float) -> float:
-    """Return the same, given the next."""
-    return math.log(odds * gap_odds(track, heard) + 1e-30)
-
-
-@kernel
-def odds_but_for_gap(
-    laws: Record, track: Record, half_range_m: float, heard: Record, seen: Comparison
-) -> float:
-    """Return those odds without what a volley's gaps say. This part serves for a vector of reports too."""
-    relative_range = seen.range_m / (half_range_m * heard["range_scale"])
+    relative_range = seen.range_m / (track["half_range_m"] * heard["range_scale"])
     direct_hz = detection(laws, relative_range / heard["reach"]) * time_density(laws, seen.time)
-    direct_hz *= label_odds(laws, track["family"], heard["family"])
+    direct_hz *= label_odds(laws, track["family"], heard["family"]) * gap_odds(track, heard)
     other_hz = heard["clutter_hz"] + heard["echo_hz"]
     other_hz *= heard["cue_chance"] / cue_density(laws, heard, relative_range)
     # An unknown sound or a lasting source at the same spot would have the same cues.
     other_hz += heard["repeat_hz"] + heard["lasting_hz"] + heard["misprint_hz"]
-    return float(direct_hz * direction_odds(laws, heard, seen) / other_hz)
+    return math.log(direct_hz * direction_odds(laws, heard, seen) / other_hz + 1e-30)

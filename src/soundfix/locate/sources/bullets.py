@@ -6,24 +6,12 @@ So each report is compared with a stand-in, a draft that is put at the muzzle or
 """
 
 import math
-from typing import NamedTuple
 
-import numpy as np
-
-from soundfix.compiler.simd import from_index, put, where, width
-from soundfix.compiler.small_matrices import add_multiple, invert
-from soundfix.locate.fit.compared import members_from
-from soundfix.locate.fit.measure import (
-    Comparison,
-    Origin,
-    Row,
-    compare_each,
-    gain_of,
-    odds_but_for_gap,
-    robust_weights,
-)
+from soundfix.compiler.small_matrices import invert
+from soundfix.locate.fit.fuse import accumulate, accumulate_by
+from soundfix.locate.fit.measure import Comparison, Row, compare, log_odds, robust_weights
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import MAX_MEMBERS, SHOT_STATE, STAND_IN, Memory, at
+from soundfix.locate.state.memory import SHOT_STATE, STAND_IN, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.model.arrays import Floats
 from soundfix.model.jit import inlined
@@ -56,21 +44,6 @@ _FIRST_SLACK_S, _FIRST_SLACK_RAD, _STEPS = 0.12, 0.12, 6
 _TIGHTENING = 0.4
 # The longest step of the muzzle, and of the heading.
 _STEP_M, _STEP_RAD = 120.0, 0.35
-_AXES = tuple(map(tuple, np.eye(4).tolist()))
-_BITS = 1 << np.arange(MAX_MEMBERS)
-_PRECISION, _RESIDUAL = SHOT_STATE, SHOT_STATE + 1  # These follow the slopes in a shot's `rows`.
-
-
-class _Shed(NamedTuple):
-    """Where on a bullet's path an array hears its shot from. For a blast, that and its slopes are zero."""
-
-    is_crack: bool
-    along_m: float
-    slopes: tuple[float, ...]
-    """Of that, by the muzzle's x, y and z, the heading, the pitch and the slowness."""
-    ahead: Vector
-    turns: tuple[Vector, Vector]
-    """The slopes of that unit vector, by the heading and by the pitch."""
 
 
 @kernel
@@ -120,23 +93,30 @@ def fit_shot(scene: Scene, memory: Memory, reports: Record, cracks: int) -> floa
 
     The bits of `cracks` say which are cracks. The rest are blasts. Any of them may be a stranger.
     """
-    shot, stand_in = memory.scratch["shot"], memory.drafts[STAND_IN]
+    shot, stand_in, laws = memory.scratch["shot"], memory.drafts[STAND_IN], scene.laws
     odds, farthest_m, slack, shot["behind"] = 0.0, 0.0, 1.0, 0.0
     for steps_left in range(_STEPS, -1, -1):
         misfit = _begin_sums(shot)
         slack = slack if steps_left > 1 else 0.0
-        for first in range(0, reports["count"], width()):
-            _add_reports(scene, memory, reports, cracks, first, slack, not steps_left)
+        for k in range(reports["count"]):
+            heard, is_crack = at(memory.heard, reports["members"][k]), bool(cracks >> k & 1)
+            along_m = stand_for(memory, heard, is_crack)
+            seen = compare(laws, stand_in, heard)
+            if not steps_left:
+                gain = log_odds(laws, stand_in, heard, seen) - _behind(along_m)
+                odds += math.log1p(math.exp(gain))
+                shot["behind"] += _behind(along_m)
+                farthest_m = max(farthest_m, along_m if gain > 0 else 0.0)
+            seen = _loosened(seen, slack)
+            time_weight, direction_weight = robust_weights(laws, seen)
+            if is_crack:
+                _add_crack(shot, seen, time_weight, direction_weight)
+            else:
+                accumulate(shot["covariance"], shot["gradient"], seen, time_weight, direction_weight)
         sharpness = invert(shot["covariance"], SHOT_STATE) * shot["prior_volume"]
         if steps_left:
             _step(shot)
         slack *= _TIGHTENING
-    for k in range(reports["count"]):
-        heard, along_m = at(memory.heard, reports["members"][k]), shot["along_m"][k]
-        gain = gain_of(stand_in, heard, memory.scratch["gains"][k]) - _behind(along_m)
-        odds += math.log1p(math.exp(gain))
-        shot["behind"] += _behind(along_m)
-        farthest_m = max(farthest_m, along_m if gain > 0 else 0.0)
     if cracks:
         odds += math.log(_HEADING_SIGMA_RAD / math.sqrt(math.tau)) - farthest_m / _FLIGHT_M
     odds -= (misfit + math.log(sharpness)) / 2
@@ -179,53 +159,33 @@ def _begin_sums(shot: Record) -> float:
 
 
 @kernel
-def _add_reports(
-    scene: Scene, memory: Memory, reports: Record, cracks: int, first: int, slack: float, is_last: bool
-) -> None:
-    """Add a vector of a draft's members to the sums. At the last step, note their odds in `scratch` too."""
-    shot, stand_in = memory.scratch["shot"], memory.drafts[STAND_IN]
-    heard = members_from(memory, reports, first)
-    shed = _shed(shot, heard, (_BITS[from_index(first)] & cracks) != 0)
-    origin = _origin(shot, stand_in, shed)
-    seen = compare_each(scene.laws, stand_in, origin, heard)
-    if is_last:
-        odds = odds_but_for_gap(scene.laws, stand_in, origin.half_range_m, heard, seen)
-        put(memory.scratch["gains"], first, odds)
-        put(shot["along_m"], first, shed.along_m)
-    seen, rows = _loosened(seen, slack), shot["rows"]
-    time_weight, direction_weight = robust_weights(scene.laws, seen)
-    _write(rows[0], _slopes(shot, stand_in, shed, seen.time.slopes), seen.time, time_weight)
-    _write(rows[1], _slopes(shot, stand_in, shed, seen.azimuth.slopes), seen.azimuth, direction_weight)
-    _write(rows[2], _slopes(shot, stand_in, shed, seen.elevation.slopes), seen.elevation, direction_weight)
-    for lane in range(min(reports["count"] - first, width())):
-        _add_report(shot, lane)
-
-
-@inlined
-def _write(kept: Floats, slopes: tuple[float, ...], row: Row, weight: float) -> None:
-    for i in range(SHOT_STATE):
-        put(kept[i], 0, slopes[i])
-    put(kept[_PRECISION], 0, weight / row.variance)
-    put(kept[_RESIDUAL], 0, row.residual)
-
-
-@inlined
-def _add_report(shot: Record, lane: int) -> None:
+def _add_crack(shot: Record, seen: Comparison, time_weight: float, direction_weight: float) -> None:
     """The information is summed where the covariance will be."""
-    rows, information = shot["rows"][:, :, lane], shot["covariance"]
-    time, azimuth, elevation = _in_registers(rows[0]), _in_registers(rows[1]), _in_registers(rows[2])
-    precisions = rows[0, _PRECISION], rows[1, _PRECISION], rows[2, _PRECISION]
-    for row, slopes in enumerate((time, azimuth, elevation)):
-        add_multiple(shot["gradient"], precisions[row] * rows[row, _RESIDUAL], slopes)
-    for i in range(SHOT_STATE):
-        add_multiple(information[i], precisions[0] * time[i], time)
-        add_multiple(information[i], precisions[1] * azimuth[i], azimuth)
-        add_multiple(information[i], precisions[2] * elevation[i], elevation)
+    moves = shot["moves"]
+    slopes = _slopes(moves, seen.time), _slopes(moves, seen.azimuth), _slopes(moves, seen.elevation)
+    accumulate_by(slopes, shot["covariance"], shot["gradient"], seen, time_weight, direction_weight)
 
 
 @inlined
-def _in_registers(row: Floats) -> tuple[float, ...]:
-    return row[0], row[1], row[2], row[3], row[4], row[5], row[6], row[7]
+def _slopes(moves: Floats, row: Row) -> tuple[float, ...]:
+    """In a tuple the slopes stay in registers."""
+    return (
+        _slope(moves, row, 0),
+        _slope(moves, row, 1),
+        _slope(moves, row, 2),
+        _slope(moves, row, 3),
+        _slope(moves, row, 4),
+        _slope(moves, row, 5),
+        _slope(moves, row, 6),
+        _slope(moves, row, 7),
+    )
+
+
+@inlined
+def _slope(moves: Floats, row: Row, place: int) -> float:
+    """Return the slope of a row's prediction by one place in the shot's state."""
+    x, y, z, time = row.slopes
+    return float(x * moves[place, 0] + y * moves[place, 1] + z * moves[place, 2] + time * moves[place, 3])
 
 
 @kernel
@@ -244,63 +204,39 @@ def _step(shot: Record) -> None:
 def stand_for(memory: Memory, place: Record, is_crack: bool) -> float:
     """Put the stand-in where an array hears the blast or the crack from, and return how far along that is.
 
-    It is negative for the crack of an array behind the first cone, which hears none. For a crack, the shot's
-    `moves` are left as the slopes of the stand-in's source by the state.
+    It is negative for the crack of an array behind the first cone, which hears none. The shot's `moves` are
+    left as the slopes of the stand-in's source by the state.
     """
     shot, stand_in = memory.scratch["shot"], memory.drafts[STAND_IN]
     state, moves, source = shot["state"], shot["moves"], stand_in["source"]
-    if not is_crack:
-        for axis in range(4):
-            source[axis] = state[axis]
-        stand_in["half_range_m"], stand_in["onset_var"] = shot["half_range_m"], shot["onset_var"]
-        return 0.0
-    shed = _shed(shot, place, is_crack)
-    source[0], source[1], source[2], source[3], stand_in["half_range_m"], stand_in["onset_var"] = _origin(
-        shot, stand_in, shed
-    )
     for axis in range(4):
-        slopes = _slopes(shot, stand_in, shed, _AXES[axis])
+        source[axis] = state[axis]
         for i in range(SHOT_STATE):
-            moves[i, axis] = slopes[i]
-    return shed.along_m
-
-
-@inlined
-def _origin(shot: Record, stand_in: Record, shed: _Shed) -> Origin:
-    state, along_m, (x, y, z) = shot["state"], shed.along_m, shed.ahead
-    flight_s = along_m * (state[SLOWNESS] + state[SLOWING] * along_m / 2) / stand_in["speed_mps"]
-    half_range_m = shot["half_range_m"] * where(shed.is_crack, _CRACK_RANGE, 1.0)
-    onset_var = (
-        shot["onset_var"]
-        + where(shed.is_crack, _CRACK_SIGMA_S**2, 0.0)
-        + (_CRACK_SIGMA_S_PER_M * along_m) ** 2
+            moves[i, axis] = 1.0 if i == axis else 0.0
+    stand_in["half_range_m"], stand_in["onset_var"] = shot["half_range_m"], shot["onset_var"]
+    if not is_crack:
+        return 0.0
+    (east, north), (level, rise) = (
+        _unit(shot["units"][0], state[HEADING]),
+        _unit(shot["units"][1], state[PITCH]),
     )
-    return Origin(
-        state[0] + along_m * x,
-        state[1] + along_m * y,
-        state[2] + along_m * z,
-        state[3] + flight_s,
-        half_range_m,
-        onset_var,
-    )
-
-
-@inlined
-def _slopes(shot: Record, stand_in: Record, shed: _Shed, by_origin: tuple[float, ...]) -> tuple[float, ...]:
-    """Return a prediction's slopes by the shot's state, given those by the place and time of its origin."""
-    state, per_m, along_m, by = shot["state"], 1 / stand_in["speed_mps"], shed.along_m, shed.slopes
-    by_place, by_time = (by_origin[0], by_origin[1], by_origin[2]), by_origin[3]
-    by_along = dot(by_place, shed.ahead) + by_time * per_m * (state[SLOWNESS] + state[SLOWING] * along_m)
-    return (
-        by_place[0] + by_along * by[0],
-        by_place[1] + by_along * by[1],
-        by_place[2] + by_along * by[2],
-        by_time + 0.0 * along_m,  # as a vector, if the others are
-        along_m * dot(by_place, shed.turns[0]) + by_along * by[3],
-        along_m * dot(by_place, shed.turns[1]) + by_along * by[4],
-        by_time * per_m * along_m + by_along * by[5],
-        (by_time * per_m * along_m / 2 + by_along * by[5]) * along_m,
-    )
+    ahead = (level * east, level * north, rise)
+    turns = ((-level * north, level * east, 0.0), (-rise * east, -rise * north, level))
+    offset_m = (place["x_m"] - state[0], place["y_m"] - state[1], place["z_m"] - state[2])
+    along_m = _shed(shot, offset_m, ahead, turns)
+    per_m, slowness = 1 / stand_in["speed_mps"], state[SLOWNESS] + state[SLOWING] * along_m
+    for axis in range(3):
+        source[axis] += along_m * ahead[axis]
+        moves[HEADING, axis], moves[PITCH, axis] = along_m * turns[0][axis], along_m * turns[1][axis]
+    source[3] += along_m * per_m * (state[SLOWNESS] + slowness) / 2
+    moves[SLOWNESS, 3], moves[SLOWING, 3] = along_m * per_m, along_m**2 * per_m / 2
+    for i in range(SHOT_STATE):
+        for axis in range(3):
+            moves[i, axis] += shot["slopes"][i] * ahead[axis]
+        moves[i, 3] += shot["slopes"][i] * slowness * per_m
+    stand_in["half_range_m"] *= _CRACK_RANGE
+    stand_in["onset_var"] += _CRACK_SIGMA_S**2 + (_CRACK_SIGMA_S_PER_M * along_m) ** 2
+    return along_m
 
 
 @kernel
@@ -322,19 +258,16 @@ def _unit(last: Floats, angle_rad: float) -> tuple[float, float]:
     return float(last[1]), float(last[2])
 
 
-@inlined
-def _shed(shot: Record, place: Record, is_crack: bool) -> _Shed:
-    """The array is farther ahead by its distance aside times the cotangent of the shock's angle."""
-    state = shot["state"]
-    east, north = _unit(shot["units"][0], state[HEADING])
-    level, rise = _unit(shot["units"][1], state[PITCH])
-    ahead = (level * east, level * north, rise)
-    turns = ((-level * north, level * east, 0.0), (-rise * east, -rise * north, level))
-    offset_m = (place["x_m"] - state[0], place["y_m"] - state[1], place["z_m"] - state[2])
-    ahead_m = dot(offset_m, ahead)
+@kernel
+def _shed(shot: Record, offset_m: Vector, ahead: Vector, turns: tuple[Vector, Vector]) -> float:
+    """Return how far along the shock leaves for an array, and leave its slopes by the state in `slopes`.
+
+    The array is then farther ahead by its distance aside times the cotangent of the shock's angle.
+    """
+    state, slopes, ahead_m = shot["state"], shot["slopes"], dot(offset_m, ahead)
     aside = mix(1.0, offset_m, -ahead_m, ahead)
     aside_m = math.sqrt(dot(aside, aside) + 1.0)
-    aside, along_m = scaled(1 / aside_m, aside), 0.0 * aside_m
+    aside, along_m = scaled(1 / aside_m, aside), 0.0
     last_m = (_MOST_SLOWNESS - state[SLOWNESS]) / (state[SLOWING] + 1e-9)
     for _ in range(4):
         slowness = state[SLOWNESS] + state[SLOWING] * along_m
@@ -344,12 +277,13 @@ def _shed(shot: Record, place: Record, is_crack: bool) -> _Shed:
         scale = 1 / (sine3 + aside_m * state[SLOWING])
         along_m += scale * (sine3 * (ahead_m - along_m) - aside_m * slowness * sine2)
         along_m = min(max(along_m, -_FARTHEST_BEHIND_M), last_m)
-    scale = where(is_crack, scale, 0.0)
-    give, give_cotangent = scale * sine3, scale * slowness * sine2
-    x, y, z = mix(give_cotangent, aside, -give, ahead)
+    give, give_cotangent, by_slowness_m = scale * sine3, scale * slowness * sine2, -scale * aside_m
+    for axis in range(3):
+        slopes[axis] = give_cotangent * aside[axis] - give * ahead[axis]
     lever_m = give * aside_m + give_cotangent * ahead_m
-    slopes = x, y, z, lever_m * dot(aside, turns[0]), lever_m * dot(aside, turns[1]), -scale * aside_m
-    return _Shed(is_crack, where(is_crack, along_m, 0.0), slopes, ahead, turns)
+    slopes[HEADING], slopes[PITCH] = lever_m * dot(aside, turns[0]), lever_m * dot(aside, turns[1])
+    slopes[3], slopes[SLOWNESS], slopes[SLOWING] = 0.0, by_slowness_m, by_slowness_m * along_m
+    return along_m
 
 
 @kernel

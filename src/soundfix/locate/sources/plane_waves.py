@@ -8,7 +8,7 @@ anchor, in which a far source is nearly linear. A long channel is such a point o
 
 import math
 
-from soundfix.locate.associate.drafts import is_readable, is_spoken_for
+from soundfix.locate.associate.drafts import is_readable
 from soundfix.locate.associate.evidence import LAST_HEARD, place_of_array
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.associate.volleys import has_few_sounds
@@ -252,7 +252,7 @@ def _ask(scene: Scene, memory: Memory, anchor: Record, post: Record, apart_m: fl
     for place in heard_between(memory, listener, arrival_s - span_s, arrival_s + span_s):
         serial = serial_at(memory, place)
         heard = at(memory.heard, serial)
-        if not is_readable(heard, serial, front["frame"]) or is_spoken_for(scene, memory, front, heard):
+        if not is_readable(heard, serial, front["frame"]):
             continue
         likeness = _odds(scene.laws, front, heard, _compare(scene, memory, anchor, heard))
         if heard["track"] != NOBODY and at(memory.tracks, heard["track"])["number"] != NOBODY:

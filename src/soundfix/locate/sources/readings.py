@@ -7,7 +7,7 @@ unknown, and judged like the bang by what the arrays about that muzzle have repo
 
 import math
 
-from soundfix.locate.associate.drafts import gain_by_joining, is_explained
+from soundfix.locate.associate.drafts import gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.associate.routine import is_routine
@@ -296,9 +296,6 @@ def _ask_witnesses(scene: Scene, memory: Memory, line: Record, has_bullet: bool)
             if heard["serial"] != serial or heard["frame"] != line["frame"]:
                 continue
             held = 0.0 if _is_open(memory, heard, line) else max(heard["gain"], 0.0)
-            # Among rifles, even a well-known sound may have taken a crack for its own.
-            if held and is_explained(scene, memory, serial) and not has_rifles(scratch, muzzle["family"]):
-                continue
             # A crack that has been set aside, as another bullet's or a front's, still shows this one.
             for as_crack in range(int(not heard["usable"]), 1 + in_cone):
                 foresee(memory, heard, bool(as_crack))

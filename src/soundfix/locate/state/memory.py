@@ -228,15 +228,13 @@ _SHOT = np.dtype(
         ("covariance", "f8", (SHOT_STATE, SHOT_STATE)),
         ("mean", "f8", SHOT_STATE),  # the prior's, and its information
         ("prior", "f8", (SHOT_STATE, SHOT_STATE)),
-        ("gradient", "f8", SHOT_STATE),
-        ("slopes", "f8", SHOT_STATE),
-        ("rows", "f8", (3, SHOT_STATE + 2, WIDTH)),  # some reports' slopes, precisions and residuals
-        ("along_m", "f8", MAX_MEMBERS),  # where each report's crack was shed
-        ("moves", "f8", (SHOT_STATE, 4)),
         ("prior_volume", "f8"),  # the determinant of the prior's covariance
         ("half_range_m", "f8"),  # this and the next are the blast's
         ("onset_var", "f8"),
         ("behind", "f8"),  # what its cracks from behind the muzzle have lost, in log odds
+        ("gradient", "f8", SHOT_STATE),
+        ("slopes", "f8", SHOT_STATE),
+        ("moves", "f8", (SHOT_STATE, 4)),
         ("units", "f8", (2, 3)),  # its heading and its pitch as last used, each with its cosine and sine
         ("headings_rad", "f8", MAX_MEMBERS),  # that its reports suggest
         ("readings", [("odds", "f8"), ("urge", "f8"), ("square", "f8", 3)], 32),
@@ -251,23 +249,10 @@ _TRIPLE = np.dtype([("first", "i8"), ("second", "i8"), ("agreeing", "i8")])
 # Counters, and working space for the kernels.
 SCRATCH = np.dtype(
     [
-        # What is read and written in vectors comes first, and so begins on cache lines.
-        (
-            "compared",
-            [("range_m", "f8", MAX_MEMBERS), ("rows", "f8", (3, 5, MAX_MEMBERS))],
-        ),  # see fit/compared.py
-        ("gains", "f8", MAX_MEMBERS),
-        ("carry_chances", "f8", WIDTH),
-        ("weighed", "f8", (2, WIDTH)),  # the odds of two sets of reports on each of a few places
-        ("windows", "f8", (3, MAX_NEAR)),  # by post: its distance, and the times between which it may partner
-        ("guess_x_m", "f8", GUESSES * MAX_TRIPLES),  # each triple's first guess, and then each one's next
-        ("guess_y_m", "f8", GUESSES * MAX_TRIPLES),
-        ("shot", _SHOT),
         ("now_s", "f8"),
         ("streaming", "?"),  # false in a batch, which proposes nothing and knows of no radio
         ("following", "?"),  # see following.py
-        ("needs_reports", "?"),  # whether the rings of reports must grow before it goes on: see room.py
-        ("needs_tracks", "?"),
+        ("wants_room", "?"),  # the next report would take a recent one's slot, and the rings may still grow
         ("most_reports", "i8"),  # that they may grow to hold
         ("next_told", "i8"),
         ("last_heard", "i8"),
@@ -317,16 +302,21 @@ SCRATCH = np.dtype(
         ("pooled", "f8", (4, 3)),
         ("aimed_seen", "f8"),  # fading counts of closed tracks' directions, and of those that pointed astray
         ("astray_seen", "f8"),
+        ("carry_chances", "f8", WIDTH),
         ("near", "i8", MAX_NEAR),
         ("num_near", "i8"),
+        ("windows", "f8", (3, MAX_NEAR)),  # by post: its distance, and the times between which it may partner
         ("kept", "i8", MAX_CANDIDATES + WIDTH),  # the places that have passed a sieve
         ("candidates", _CANDIDATE, MAX_CANDIDATES),
         ("rays", [("serial", "i8"), ("weight", "f8")], MAX_CANDIDATES),  # see aircraft.py
         ("nearby", "i8", AWAITED),  # the serials of the tracks about a place
+        ("weighed", "f8", (2, WIDTH)),  # the odds of two sets of reports on each of a few places
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_ranks", "f8", MAX_PARTNERS),
         ("triples", _TRIPLE, MAX_TRIPLES),
+        ("guess_x_m", "f8", GUESSES * MAX_TRIPLES),  # each triple's first guess, and then each one's next
+        ("guess_y_m", "f8", GUESSES * MAX_TRIPLES),
         ("guesses", "i8", GUESSES * MAX_TRIPLES),  # the places in those that are still worth trying
         ("pool", "i8", 2 * MAX_MEMBERS),  # reports being dealt to two sources, and the side of each
         ("sides", "i8", 2 * MAX_MEMBERS),
@@ -334,12 +324,13 @@ SCRATCH = np.dtype(
         ("start_merit", "f8", MAX_STARTS),
         ("start_at", "f8", (MAX_STARTS, 2)),
         ("start_partners", "i8", (MAX_STARTS, 2)),
-        ("labels", [("chance", "f8"), ("kind", "i8")], FAMILIES),  # of a track's members: see fit/fuse.py
+        ("compared", [("range_m", "f8"), ("rows", "f8", (3, 6))], MAX_MEMBERS),  # see fit/compared.py
         ("judged", REPORT, MAX_MEMBERS),  # a track's reports, and their ranges: see fit/kind.py
         ("judged_ranges_m", "f8", MAX_MEMBERS),
         ("ways", WAY, MAX_MEMBERS),  # this and the next are for fit/aloft.py
         ("way_sums", "f8", SUMS_SHAPE),
         ("point", "f8", 4),
+        ("shot", _SHOT),
         ("front", "f8", 4),
         ("gradient", "f8", 4),
         ("air_shift", "f8", (3, 2)),
@@ -363,10 +354,8 @@ class Memory(NamedTuple):
     reports: Table
     """`REPORT` rows, slot for slot beside `heard`."""
     heard: Table
-    ids: Ints
-    """Their ids, slot for slot too. Many fit in a cache line."""
     holds: Ints
-    """The same: see holds.py."""
+    """Slot for slot too: see holds.py."""
     tracks: Table
     spots: Table
     """Where each track is, slot for slot. Many fit in a cache line, so those far off need not be fetched."""
@@ -382,7 +371,7 @@ class Memory(NamedTuple):
     degraded: Table
     """By region."""
     deadlines: Table
-    """A heap. It is as long as `events`, and as `tracks` may become."""
+    """A heap, as long as `tracks`."""
     proposed: Table
     proposed_ids: Ints
     told: Table

@@ -7,14 +7,12 @@ and grow in place, with no copy that would pause the feed.
 import numpy as np
 
 from soundfix.locate.kernels.cache import zeros_on_lines
-from soundfix.locate.kernels.kernel import kernel
 from soundfix.locate.state.heard import HEARD
 from soundfix.locate.state.memory import (
     BLOCK_SIZES,
     DEADLINE,
     ENTRY,
     LISTENER,
-    LOOK_BACK_S,
     MAX_MEMBERS,
     NOBODY,
     PROPOSALS_PER_STEP,
@@ -24,7 +22,6 @@ from soundfix.locate.state.memory import (
     TRACK,
     WITHOUT,
     Memory,
-    at,
 )
 from soundfix.locate.state.proposed import EVENT, PROPOSED
 from soundfix.locate.state.told import TOLD
@@ -35,9 +32,7 @@ MOST_REPORTS = 2**18
 """No live locator keeps more."""
 _SPARE_ARRAYS = 20_000
 _OUTBOX = 8 * PROPOSALS_PER_STEP
-# A track lives until its reports make way. Most sounds have far more than this many, so a live locator begins
-# with room for fewer tracks. No one step makes as many as it looks ahead.
-_REPORTS_PER_TRACK, _FIRST_TRACKS, _TRACKS_AHEAD = 4, 1024, 64
+_REPORTS_PER_TRACK = 4
 # Both of an array's timelines may have left a free block of each size, but only one needs the largest.
 _ENTRIES_PER_ARRAY = 2 * sum(BLOCK_SIZES) - BLOCK_SIZES[-1]
 _FIRST_STEADY_SHARE = 0.5  # as in a chorus, until the site shows that it has none
@@ -47,18 +42,17 @@ _ARRAYS_PER_RUN, _LEAST_RUNS = 4, 64
 
 
 def empty_memory(streaming: bool) -> Memory:
-    scratch = zeros_on_lines(1, SCRATCH)[0]
+    scratch = np.zeros(1, SCRATCH)[0]
     scratch["streaming"], scratch["now_s"], scratch["sweep_s"] = streaming, -np.inf, np.inf
     scratch["steady_share"], scratch["num_entries"] = _FIRST_STEADY_SHARE, BLOCK_SIZES[0]
     return Memory(
         scratch=scratch,
         reports=zeros_on_lines(_REPORTS_PER_TRACK, REPORT),
         heard=zeros_on_lines(_REPORTS_PER_TRACK, HEARD),
-        ids=zeros_on_lines(_REPORTS_PER_TRACK, np.dtype(np.int64)),
         holds=zeros_on_lines(_REPORTS_PER_TRACK, np.dtype(np.uint8)),
         tracks=zeros_on_lines(1, TRACK),
         spots=zeros_on_lines(1, SPOT),
-        drafts=zeros_on_lines(WITHOUT + 1, TRACK),
+        drafts=np.zeros(WITHOUT + 1, TRACK),
         runs=np.zeros(_LEAST_RUNS, RUN),
         events=zeros_on_lines(1, EVENT),
         listeners=_begin(zeros_on_lines(1, LISTENER)),
@@ -81,36 +75,6 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
     return memory
 
 
-def with_needs_met(memory: Memory) -> Memory:
-    """Return the same memory, having doubled the rings that `is_short_of_room` found too small."""
-    scratch = memory.scratch
-    if scratch["needs_reports"]:
-        memory = _with_reports(memory, 2 * len(memory.heard))
-    if scratch["needs_tracks"]:
-        memory = _with_tracks(memory, 2 * len(memory.tracks))
-    scratch["needs_reports"] = scratch["needs_tracks"] = False
-    return memory
-
-
-@kernel
-def is_short_of_room(memory: Memory) -> bool:
-    """Return whether a ring that may still grow is about to reuse a slot that is still of use."""
-    scratch, serial = memory.scratch, memory.scratch["last_heard"] + 1
-    if len(memory.heard) < scratch["most_reports"] and at(memory.heard, serial)["serial"] != NOBODY:
-        scratch["needs_reports"] = at(memory.reports, serial)["received_s"] > scratch["now_s"] - LOOK_BACK_S
-    return bool(scratch["needs_reports"] or scratch["needs_tracks"])
-
-
-@kernel
-def note_new_track(memory: Memory, serial: int) -> None:
-    """Ask for more room in good time, if the tracks to come would take the slot of one that lives."""
-    if (
-        len(memory.tracks) < len(memory.events)
-        and at(memory.tracks, serial + _TRACKS_AHEAD)["serial"] != NOBODY
-    ):
-        memory.scratch["needs_tracks"] = True
-
-
 def _with_arrays(memory: Memory, count: int) -> Memory:
     most, runs = count + _SPARE_ARRAYS * memory.scratch["streaming"], memory.runs
     listeners = _lengthen(memory.listeners, len(memory.listeners), count, most)
@@ -128,23 +92,14 @@ def _with_reports(memory: Memory, size: int) -> Memory:
     scratch = memory.scratch
     sizes = size, max(size, MOST_REPORTS * scratch["streaming"])
     fewer = sizes[0] // _REPORTS_PER_TRACK, sizes[1] // _REPORTS_PER_TRACK
-    memory = memory._replace(
+    return memory._replace(
         reports=_widen(memory.reports, scratch["last_heard"], *sizes),
         heard=_widen(memory.heard, scratch["last_heard"], *sizes),
-        ids=_widen(memory.ids, scratch["last_heard"], *sizes),
         holds=_widen(memory.holds, scratch["last_heard"], *sizes),
+        tracks=_widen(memory.tracks, scratch["last_track"], *fewer),
+        spots=_widen(memory.spots, scratch["last_track"], *fewer),
         events=_widen(memory.events, scratch["last_number"], *fewer),
         deadlines=_lengthen(memory.deadlines, scratch["num_deadlines"], *fewer),
-    )
-    return _with_tracks(memory, min(fewer[0], _FIRST_TRACKS) if scratch["streaming"] else fewer[0])
-
-
-def _with_tracks(memory: Memory, size: int) -> Memory:
-    scratch, size = memory.scratch, max(size, len(memory.tracks))
-    sizes = size, max(size, MOST_REPORTS // _REPORTS_PER_TRACK * scratch["streaming"])
-    return memory._replace(
-        tracks=_widen(memory.tracks, scratch["last_track"], *sizes),
-        spots=_widen(memory.spots, scratch["last_track"], *sizes),
     )
 
 

@@ -10,9 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.compiler.prefetch import fetch_at
 from soundfix.compiler.simd import where
-from soundfix.locate.kernels.cache import LINE_BYTES
+from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.options import LocatorOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -21,7 +20,7 @@ from soundfix.model.handling import with_doubts
 from soundfix.model.jit import inlined
 from soundfix.model.noise import RANGE_KNOTS, RELIABILITY_KNOTS, Noise, with_defaults
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
-from soundfix.model.tables import counterparts, extended, joined, recast, rows_of, stable_order
+from soundfix.model.tables import counterparts, extended, recast, rows_of
 
 # The commonest kinds have a family each, and the rest share the last.
 FAMILIES = 8
@@ -40,6 +39,8 @@ _STEADY_S, _STEADY_M, _STEADY_RAD = 1e-3, 0.3, 0.005
 _GRID = 128
 ARRAYS_PER_CELL = 3.0
 _CELL_M = (5.0, 600.0)
+# The cache lines of the posts in a column of a usual circle.
+_COLUMN_LINES = 12
 # A circle is widened by this many cells, so that rounding cannot lose a post on its edge.
 _ROUNDING_CELLS = 1e-3
 _KNOTS_PER_HALF_RANGE = 1 / float(RANGE_KNOTS[1])
@@ -86,8 +87,7 @@ LAWS = np.dtype(
         ("typical_half_range_m", "f8"),
         ("widest_onset_sigma_s", "f8"),
         ("cell_m", "f8"),
-    ],
-    align=True,
+    ]
 )
 
 # A placement, as much of it as a search needs.
@@ -104,8 +104,6 @@ POST = np.dtype(
         ("frame", "i4"),
     ]
 )
-
-_POST_BYTES = POST.itemsize
 
 # A region, with what the kernels need to know of its frame.
 _SCALED_REGION = extended(
@@ -129,7 +127,7 @@ class Scene(NamedTuple):
     clocks: Table
     posts: Table
     """Sorted by cell: those of cell c are posts[cell_starts[c]:cell_starts[c + 1]]."""
-    cell_starts: Table
+    cell_starts: Ints
 
 
 def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: LocatorOptions) -> Scene:
@@ -150,9 +148,9 @@ def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: Loc
     laws["cell_m"] = _choose_cell_m(posts)
     column, row = (np.floor(posts[axis] / laws["cell_m"]).astype(np.int64) for axis in ("x_m", "y_m"))
     cells = _cell(posts["frame"], column, row)
-    cell_starts = np.concatenate([[0], np.cumsum(np.bincount(cells, minlength=_GRID**2))], dtype=np.int32)
-    posts = posts.take(stable_order(cells))
-    return Scene(options.record(), laws, regions, placements, joined(calibration.clocks), posts, cell_starts)
+    cell_starts = np.concatenate([[0], np.cumsum(np.bincount(cells, minlength=_GRID**2))])
+    posts = posts.take(np.argsort(cells, kind="stable"))
+    return Scene(options.record(), laws, regions, placements, calibration.clocks.copy(), posts, cell_starts)
 
 
 def steady_arrays(old: Scene, new: Scene, placement_rows: Ints, num_arrays: int) -> Mask:
@@ -278,12 +276,12 @@ def _find_within(scene: Scene, frame: int, point: Floats, radius_m: float, near:
     per_m, posts, starts, count = 1 / scene.laws["cell_m"], scene.posts, scene.cell_starts, 0
     columns = range(math.floor((x_m - radius_m) * per_m), math.floor((x_m + radius_m) * per_m) + 1)
     for column in columns if len(posts) else range(0):
-        row, stop = _rows_within(x_m * per_m - column, y_m * per_m, radius_m * per_m)
-        first, last = starts[_cell(frame, column, row)], starts[_cell(frame, column, stop - 1) + 1]
-        for offset in range(first * _POST_BYTES, last * _POST_BYTES + LINE_BYTES - 1, LINE_BYTES):
-            fetch_at(posts[0], offset)
+        first = starts[_cell(frame, column, math.floor((y_m - radius_m) * per_m))]
+        fetch(posts[min(first, len(posts) - 1)], _COLUMN_LINES)  # type: ignore[call-overload]
     for column in columns:
-        row, stop = _rows_within(x_m * per_m - column, y_m * per_m, radius_m * per_m)
+        aside = max(column - x_m * per_m, x_m * per_m - column - 1, 0.0)
+        rise = math.sqrt(max((radius_m * per_m) ** 2 - aside**2, 0.0)) + _ROUNDING_CELLS
+        row, stop = math.floor(y_m * per_m - rise), math.floor(y_m * per_m + rise) + 1
         # A column's cells follow each other, so it is one run of posts, or two if it wraps around.
         while row < stop:
             cell = _cell(frame, column, row)
@@ -296,13 +294,3 @@ def _find_within(scene: Scene, frame: int, point: Floats, radius_m: float, near:
                 count += inside & present
             row += rows
     return min(count, MAX_NEAR - 1)
-
-
-@inlined
-def _rows_within(x: float, y: float, radius: float) -> tuple[int, int]:
-    """Return the first row of a column that a circle meets, and the row after the last.
-
-    All are in cells, and `x` is from the column's own edge.
-    """
-    rise = math.sqrt(max(radius**2 - max(-x, x - 1, 0.0) ** 2, 0.0)) + _ROUNDING_CELLS
-    return math.floor(y - rise), math.floor(y + rise) + 1

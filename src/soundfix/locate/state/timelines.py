@@ -7,7 +7,6 @@ of the size that it then needs. So a quiet array takes a few entries, and a busy
 
 import numpy as np
 
-from soundfix.compiler.simd import from_index
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import AWAITED, BLOCK_SIZES, LOOK_BACK_S, RECENT, Memory, at
 from soundfix.model.jit import inlined
@@ -64,12 +63,6 @@ def serial_at(memory: Memory, place: int) -> int:
 def time_at(memory: Memory, place: int | np.intp) -> float:
     """Return the time of the report at a place in a timeline, or when the track there is due."""
     return float(memory.entries[np.uintp(place)]["time_s"])
-
-
-@inlined
-def entries_from(memory: Memory, places: range, first: int) -> tuple[Record, bool]:
-    """Return a vector of the entries at some places, and which of them lie before the end of those."""
-    return memory.entries[min(from_index(first), places.stop - 1)], from_index(first) < places.stop
 
 
 @inlined
