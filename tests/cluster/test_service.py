@@ -504,7 +504,9 @@ def test_all_the_clients_of_a_failed_node_get_in_within_a_few_turns_of_the_loop(
             async with Port(listener, None).serving(app):
                 for _ in range(70):
                     clients.enter_context(socket.create_connection(listener.getsockname()))
-                while select.select([listener], [], [], 0)[0]:
+                waiting = select.poll()  # Unlike `select.select`, it takes descriptors past 1,023.
+                waiting.register(listener, select.POLLIN)
+                while waiting.poll(0):
                     next(turns)
                     await asyncio.sleep(0)
         return next(turns)

@@ -56,7 +56,9 @@ class Site:
     def up_on_any_ports(self, *options):
         command = [sys.executable, "-m", "soundfix", "up", "--dir", str(self.folder), *options]
         self.launcher = self.start(command, stdout=subprocess.PIPE)
-        assert select.select([self.launcher.stdout], [], [], START_DEADLINE_S)[0], "the site did not start"
+        output = select.poll()  # Unlike `select.select`, it takes descriptors past 1,023.
+        output.register(self.launcher.stdout, select.POLLIN)
+        assert output.poll(1000 * START_DEADLINE_S), "the site did not start"
         assert b"is ready" in self.launcher.stdout.readline()
         cluster = json.loads((self.folder / "cluster.json").read_text())
         self.nodes, self.tokens = cluster["nodes"], cluster["tokens"]
